@@ -4,5 +4,5 @@
 - Showed as: On a healthy cluster, 7,370 of 10,000 expired edges of 16 KB stayed readable until the next pass, 5 minutes later.
 - Cause: `ExpirySweep` skipped the edges to a shard with 64 KiB of unsaved mirrors, as if it were unavailable. One slice of its own deletes exceeds that.
 - Fix: A slice first waits for such shards. It skips only one that has not saved them within 2 s, and only while its backlog lasts.
-- Test: `ExpiryTest.onePassDeletesAllLargeEdgesOfAHub`. `stalledTargetNeitherFillsTheOutboxNorStopsThePass` guards the purpose of the limit, and also passes without the fix.
+- Test: `ExpiryTest.onePassDeletesAllLargeEdgesOfAHub`. `stalledTargetNeitherFillsTheOutboxNorStopsThePass` guards the purpose of the limit.
 - Cost: An unavailable target shard delays each pass by about 2 s.

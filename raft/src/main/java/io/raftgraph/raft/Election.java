@@ -18,6 +18,8 @@ final class Election {
     VOTE
   }
 
+  private static final int MAX_TERM_INCREMENT = 1 << 16;
+
   private final ReplicaState state;
   private final Recovery recovery;
 
@@ -88,8 +90,22 @@ final class Election {
 
   /** Sends the requests in parallel with the fsync; {@link #isWon} waits for the latter. */
   void startVote() {
-    state.persistVote(state.term() + 1, state.nodeId);
+    state.persistVote(state.term() + selectTermIncrement(), state.nodeId);
     startPhase(Phase.VOTE);
+  }
+
+  /**
+   * No peer can tell a lone voter that its disk was restored. A random term keeps it from reusing
+   * the terms of the lost entries, so that their tokens are refused. The terms after an override
+   * have too few bits for this.
+   */
+  private int selectTermIncrement() {
+    boolean mayReuseTerms =
+        !state.isCurrent()
+            && state.configuration().voters().size() == 1
+            && state.log.lastIndex() > 0
+            && HistoryEpochs.getEpoch(state.term()) == 0;
+    return mayReuseTerms ? state.random.nextInt(1, MAX_TERM_INCREMENT) : 1;
   }
 
   boolean isWon() {

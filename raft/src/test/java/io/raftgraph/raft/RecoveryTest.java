@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.TreeMap;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -65,6 +66,39 @@ class RecoveryTest {
     cluster.runFor(1500);
     assertThat(cluster.getLeaderIds()).containsExactly(1);
     assertThat(cluster.disks.get(3).appliedEntries).contains(saved);
+  }
+
+  @Test
+  void restoredLoneVoterDoesNotReuseTheTermOfLostEntries() {
+    TestCluster single = TestCluster.startWithLeader(1);
+    single.proposeEntries(1, 1);
+    TestDisk oldDisk = single.disks.get(1).copy();
+    single.startWithoutWitness(1, single.disks.get(1));
+    single.runFor(1500);
+    Entry lostEntry = single.proposeEntries(1, 1);
+
+    single.committedEntries.retainAll(oldDisk.appliedEntries);
+    single.startWithoutWitness(1, oldDisk);
+    single.runFor(1500);
+    Entry newEntry = single.proposeEntries(1, 1);
+
+    assertThat(newEntry.index()).isEqualTo(lostEntry.index());
+    assertThat(newEntry.term()).isNotEqualTo(lostEntry.term());
+  }
+
+  /** An expected failure: a lone voter cannot tell a restored disk from a reboot. */
+  @Test
+  void restoredLoneVoterDoesNotLead() {
+    TestCluster single = TestCluster.startWithLeader(1);
+    TestDisk oldDisk = single.disks.get(1).copy();
+    single.proposeEntries(1, 1);
+
+    single.committedEntries.retainAll(oldDisk.appliedEntries);
+    single.startWithoutWitness(1, oldDisk);
+    single.runFor(1500);
+
+    assertThat(single.getLeaderIds()).as("the known bug, which may be fixed").isNotEmpty();
+    Assumptions.abort("known bug: a restored lone voter leads");
   }
 
   @Test

@@ -96,6 +96,9 @@ public final class ClusterClock {
   private volatile boolean isPublishable;
   private boolean isEstablished;
 
+  /** Whether the wall clocks have given a plausible time, which only a peer may still replace. */
+  private boolean hasInitialTime;
+
   // Monotonic times.
   private long lastUpdateMs = NEVER;
   private long lastAgreementMs;
@@ -263,7 +266,7 @@ public final class ClusterClock {
         isSupported ? clusterOffsetMs : Math.min(clusterOffsetMs, findLatestExpiryOffset());
     updateDeletionLimit(isSupported && isEstablished, nowMs);
     lastUpdateMs = nowMs;
-    isConfirmed = isEstablished || median.isDetermined();
+    isConfirmed = isEstablished || hasInitialTime || median.isDetermined();
     isPublishable =
         isConfirmed || (median.hasQuorum && nowMs - firstUpdateMs >= SAMPLE_LIFETIME_MS);
     isSynchronized = true;
@@ -295,12 +298,18 @@ public final class ClusterClock {
       isEstablished = true;
       return;
     }
+    if (hasInitialTime) {
+      isEstablished = nowMs - firstUpdateMs >= SAMPLE_LIFETIME_MS;
+      return;
+    }
     // Of the possible medians, those that are before an earlier expiry time are behind.
     long minOffsetMs = Math.max(median.lowerMs, findLatestExpiryOffset() - TOLERANCE_MS);
     clusterOffsetMs =
         Arrays.stream(listWallOffsets(wallOffsetMs))
             .filter(offsetMs -> offsetMs >= minOffsetMs)
             .reduce(median.upperMs, Math::min);
+    hasInitialTime =
+        median.isDetermined() && clusterOffsetMs >= findLatestExpiryOffset() - TOLERANCE_MS;
     isEstablished =
         median.isDetermined()
             && (isNewCluster

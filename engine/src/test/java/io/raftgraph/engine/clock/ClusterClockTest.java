@@ -49,6 +49,18 @@ class ClusterClockTest {
     assertThat(clock.getExpiryTimeMs()).isEqualTo(START_MS - 60_000);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {-HOUR_MS, HOUR_MS})
+  void briefErrorOfAllClocksJustAfterAFullRestartIsIgnored(long errorMs) {
+    ClusterClock clock = createClock(START_MS - 60_000, false);
+    for (; elapsedMs <= 15_000; elapsedMs += 1000) {
+      wallErrorMs = elapsedMs >= 2000 && elapsedMs < 9000 ? errorMs : 0;
+      clock.addSample(2, createStartingPeerSample(elapsedMs + wallErrorMs));
+      clock.addSample(3, createStartingPeerSample(elapsedMs + wallErrorMs));
+      assertThat(clock.getTimeMs()).isEqualTo(START_MS + elapsedMs);
+    }
+  }
+
   @Test
   void clockBetweenOneAheadAndOneBehindIsChosen() {
     nodeCount = 7;

@@ -17,6 +17,7 @@ public final class SendBudget {
   private final @Nullable SendBudget nodeBudget;
   private final long maxBytes;
   private final AtomicLong usedBytes = new AtomicLong();
+  private volatile boolean hasProgressed = true;
 
   /** Creates the budget of a node. */
   public SendBudget(long maxBytes) {
@@ -31,6 +32,22 @@ public final class SendBudget {
   /** Returns a budget for one connection or batch stream, whose bytes also count against this. */
   public SendBudget createConnectionBudget() {
     return new SendBudget(this, maxBytes / CONNECTION_DIVISOR);
+  }
+
+  /** Returns a budget with the same limit, which sums the budgets that are created from it. */
+  public SendBudget createSubtotal() {
+    return new SendBudget(this, maxBytes);
+  }
+
+  /** Returns whether bytes were reserved at the previous call, and none were released since. */
+  public boolean pollStalled() {
+    boolean isStalled = !hasProgressed && !isUnused();
+    hasProgressed = isUnused();
+    return isStalled;
+  }
+
+  public boolean isHalfUsed() {
+    return usedBytes.get() >= maxBytes / 2;
   }
 
   public boolean isUnused() {
@@ -55,6 +72,9 @@ public final class SendBudget {
   private void addBytes(long byteCount) {
     if (byteCount != 0) {
       usedBytes.addAndGet(byteCount);
+      if (byteCount < 0 && !hasProgressed) {
+        hasProgressed = true;
+      }
       if (nodeBudget != null) {
         nodeBudget.addBytes(byteCount);
       }

@@ -6,6 +6,10 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOutboundBuffer;
 import java.net.SocketAddress;
+import java.time.Duration;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.ToIntFunction;
 
 /**
@@ -70,6 +74,22 @@ public final class TrackedConnection extends ChannelInboundHandlerAdapter {
       reportedUnitCount = unitCount;
       limiter.updateUnauthenticatedSize(this, unitCount * UNIT_BYTES);
     }
+  }
+
+  /** Evaluates {@code shouldClose} on the connection's loop at each interval, until it closes. */
+  public void scheduleCloseCheck(Duration interval, BooleanSupplier shouldClose) {
+    Runnable check =
+        () -> {
+          if (shouldClose.getAsBoolean()) {
+            closeSocket();
+          }
+        };
+    Future<?> timer =
+        channel
+            .eventLoop()
+            .scheduleWithFixedDelay(
+                check, interval.toNanos(), interval.toNanos(), TimeUnit.NANOSECONDS);
+    channel.closeFuture().addListener(_ -> timer.cancel(false));
   }
 
   void release() {

@@ -29,6 +29,10 @@ import org.agrona.collections.IntArrayList;
  */
 final class BatchListener extends ServerCall.Listener<byte[]> {
   private static final int MAX_UNSENT_BYTES = 4 << 20;
+
+  /** Unsent bytes beyond this are charged to the budget. */
+  private static final int READY_THRESHOLD_BYTES = 64 << 10;
+
   private static final int MAX_QUEUED_BYTES = 8 << 20;
   private static final long QUEUE_POLL_MS = 1;
   private static final int READS_PER_GROUP = 32;
@@ -56,6 +60,9 @@ final class BatchListener extends ServerCall.Listener<byte[]> {
   /** The part of the budget held by responses sent since the stream was last ready. */
   private long reservedBytes;
 
+  /** The size of those responses, including the ones that are too small for the budget. */
+  private long unsentBytes;
+
   private int unansweredCount;
   private boolean isMessageRequested;
   private boolean isHalfClosed;
@@ -66,7 +73,7 @@ final class BatchListener extends ServerCall.Listener<byte[]> {
     this.maxMessageBytes = maxMessageBytes;
     this.isRackLocal = isRackLocal;
     this.stream = stream;
-    this.budget = api.sendBudget().createConnectionBudget();
+    this.budget = GrpcConnection.of(stream).createBatchBudget();
     this.workers = new BatchWorker[api.loops().size()];
     this.writeOffsetsByLoop = new IntArrayList[workers.length];
     this.readOffsetsByLoop = new IntArrayList[workers.length];
@@ -84,7 +91,7 @@ final class BatchListener extends ServerCall.Listener<byte[]> {
    */
   BatchListener open() {
     loop.getEngineLoop();
-    stream.setOnReadyThreshold(MAX_UNSENT_BYTES);
+    stream.setOnReadyThreshold(READY_THRESHOLD_BYTES);
     stream.sendHeaders(new Metadata());
     sendResponse();
     requestMessage();
@@ -218,7 +225,7 @@ final class BatchListener extends ServerCall.Listener<byte[]> {
   }
 
   private void requestMessage() {
-    if (isMessageRequested || !stream.isReady()) {
+    if (isMessageRequested || completion.isDone() || unsentBytes >= MAX_UNSENT_BYTES) {
       return;
     }
     if (queuedBytes.get() > MAX_QUEUED_BYTES) {
@@ -272,15 +279,18 @@ final class BatchListener extends ServerCall.Listener<byte[]> {
     Slice encoded = new Slice().wrap(response);
     response = encoded.length() > 2 * BatchWorker.FLUSH_BYTES ? new WireWriter() : response.clear();
     if (!stream.isCancelled()) {
-      if (!completion.isDone() && !stream.isReady()) {
-        reservedBytes += budget.reserve(encoded.length());
-      }
+      int byteCount = encoded.length();
       stream.sendMessage(encoded);
+      if (!completion.isDone() && !stream.isReady()) {
+        reservedBytes += budget.reserve(byteCount);
+        unsentBytes += byteCount;
+      }
     }
   }
 
   private void releaseBudget() {
     budget.release(reservedBytes);
     reservedBytes = 0;
+    unsentBytes = 0;
   }
 }

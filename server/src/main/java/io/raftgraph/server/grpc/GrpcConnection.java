@@ -11,6 +11,7 @@ import io.netty.handler.codec.http2.Http2ConnectionHandler;
 import io.raftgraph.server.api.SendBudget;
 import io.raftgraph.server.connection.ConnectionLimiter;
 import io.raftgraph.server.connection.TrackedConnection;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
@@ -18,20 +19,25 @@ import org.jspecify.annotations.Nullable;
 public final class GrpcConnection {
   private static final Attributes.Key<GrpcConnection> KEY = Attributes.Key.create("connection");
 
+  private final SendBudget totalBudget;
   private final SendBudget sendBudget;
   private final ArrayDeque<Runnable> queuedSends = new ArrayDeque<>();
   private final PacedFlusher flusher = new PacedFlusher(this::runQueuedSends);
   private @Nullable TrackedConnection unauthenticatedConnection;
 
-  private GrpcConnection(SendBudget sendBudget, @Nullable TrackedConnection connection) {
-    this.sendBudget = sendBudget;
+  private GrpcConnection(SendBudget totalBudget, @Nullable TrackedConnection connection) {
+    this.totalBudget = totalBudget;
+    this.sendBudget = totalBudget.createConnectionBudget();
     this.unauthenticatedConnection = connection;
   }
 
   /**
    * Returns a filter that attaches an instance to each connection that {@code limiter} admitted.
+   * While half of {@code nodeBudget} is used, it closes the connections that have read none of
+   * their large responses for {@code stallTimeout}. Otherwise consumers may pause for any time.
    */
-  static ServerTransportFilter createFilter(ConnectionLimiter limiter, SendBudget nodeBudget) {
+  static ServerTransportFilter createFilter(
+      ConnectionLimiter limiter, SendBudget nodeBudget, Duration stallTimeout) {
     return new ServerTransportFilter() {
       @Override
       public Attributes transportReady(Attributes attributes) {
@@ -39,9 +45,12 @@ public final class GrpcConnection {
             limiter.findConnection(
                 requireNonNull(attributes.get(Grpc.TRANSPORT_ATTR_LOCAL_ADDR)),
                 requireNonNull(attributes.get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR)));
-        return attributes.toBuilder()
-            .set(KEY, new GrpcConnection(nodeBudget.createConnectionBudget(), connection))
-            .build();
+        SendBudget totalBudget = nodeBudget.createSubtotal();
+        if (connection != null) {
+          connection.scheduleCloseCheck(
+              stallTimeout, () -> totalBudget.pollStalled() && nodeBudget.isHalfUsed());
+        }
+        return attributes.toBuilder().set(KEY, new GrpcConnection(totalBudget, connection)).build();
       }
     };
   }
@@ -54,6 +63,10 @@ public final class GrpcConnection {
   static int countStreams(Channel channel) {
     Http2ConnectionHandler handler = channel.pipeline().get(Http2ConnectionHandler.class);
     return handler == null ? 0 : handler.connection().numActiveStreams();
+  }
+
+  SendBudget createBatchBudget() {
+    return totalBudget.createConnectionBudget();
   }
 
   public SendBudget getSendBudget() {

@@ -250,7 +250,11 @@ public final class GrpcServer {
         .permitKeepAliveTime(1, TimeUnit.SECONDS)
         .permitKeepAliveWithoutCalls(true)
         .intercept(new GuardInterceptor(api.authenticator(), api.clusterId()))
-        .addTransportFilter(GrpcConnection.createFilter(limiter, api.sendBudget()))
+        .addTransportFilter(
+            GrpcConnection.createFilter(
+                limiter,
+                api.sendBudget(),
+                api.settings().get(ServerSettings.CONNECTION_IDLE_TIMEOUT)))
         .addStreamTracerFactory(
             new ServerStreamTracer.Factory() {
               @Override

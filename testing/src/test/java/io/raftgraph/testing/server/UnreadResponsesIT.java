@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
+import io.grpc.ConnectivityState;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import io.raftgraph.client.Mutations;
@@ -135,20 +136,25 @@ class UnreadResponsesIT {
   }
 
   @Test
-  void stalledStreamsOverloadOnlyTheirConnection() {
-    SubscribeRequest request =
-        SubscribeRequest.newBuilder()
-            .setShard(cluster.getClient().getTopology().getShard(LARGE_GET.getVertex()))
-            .setFrom(SubscribeRequest.From.EARLIEST)
-            .build();
+  void fewUnreadResultsOfManyBatchStreamsOverloadTheNode() throws Exception {
     try (RawGrpcClient grpc = connectGrpc()) {
-      for (int count = 0; count < MAX_CALL_COUNT; count++) {
-        ClientCall<SubscribeRequest, StreamBatch> call =
-            grpc.channel.newCall(ChangeStreamsGrpc.getSubscribeMethod(), CallOptions.DEFAULT);
-        call.start(new ClientCall.Listener<>() {}, new Metadata());
-        call.sendMessage(request);
-        call.halfClose();
+      BatchCall call = BatchCall.newBuilder().setGet(LARGE_GET).build();
+      double earlierRefusalCount = countRefusedGets();
+      for (int count = 0; count < 60; count++) {
+        grpc.openStream(GraphServiceGrpc.getBatchMethod())
+            .write(BatchRequest.newBuilder().addAllCalls(Collections.nCopies(3, call)).build());
       }
+      await().atMost(TestCluster.TIMEOUT).until(() -> countRefusedGets() > earlierRefusalCount);
+    }
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .until(() -> cluster.sendPost(1, "/v1/get", HTTP_GET).statusCode() == 200);
+  }
+
+  @Test
+  void stalledStreamsOverloadOnlyTheirConnection() {
+    try (RawGrpcClient grpc = connectGrpc()) {
+      openStalledStreams(cluster, grpc, MAX_CALL_COUNT);
       await()
           .atMost(TestCluster.TIMEOUT)
           .until(
@@ -156,6 +162,60 @@ class UnreadResponsesIT {
                   !grpc.sendRequest(GraphServiceGrpc.getGetMethod(), LARGE_GET.toByteArray())
                       .equals("OK"));
       assertThat(cluster.sendPost(1, "/v1/get", HTTP_GET).body()).doesNotContain(REFUSAL);
+    }
+  }
+
+  @Test
+  void stalledGrpcConnectionsAreClosedIfTheyOverloadTheNode(@TempDir Path nodeDirectory) {
+    List<RawGrpcClient> clients = new ArrayList<>();
+    try (TestCluster node =
+        TestCluster.start(
+            nodeDirectory,
+            options ->
+                options
+                    .setNodeCount(1)
+                    .addJvmOptions(List.of("-Xmx256m"))
+                    .putNodeSetting(1, "node.connection_idle_timeout", "2s"))) {
+      node.getClient()
+          .write(
+              Mutations.createRequest(
+                  Mutations.putVertex(LARGE_GET.getVertex(), Map.of("text", TEXT))));
+      CompletableFuture<Boolean> disconnection = new CompletableFuture<>();
+      while (clients.size() < 9) {
+        RawGrpcClient grpc = new RawGrpcClient(node.getLauncher().getNode(1).grpcAddress());
+        clients.add(grpc);
+        openStalledStreams(node, grpc, MAX_CALL_COUNT);
+        await()
+            .atMost(TestCluster.TIMEOUT)
+            .until(() -> grpc.channel.getState(false) == ConnectivityState.READY);
+        grpc.channel.notifyWhenStateChanged(
+            ConnectivityState.READY, () -> disconnection.complete(true));
+      }
+
+      assertThat(disconnection).succeedsWithin(TestCluster.TIMEOUT);
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .until(
+              () ->
+                  node.sendPost(1, "/v1/get", HTTP_GET.replace("escaped", "large")).statusCode()
+                      == 200);
+    } finally {
+      clients.forEach(RawGrpcClient::close);
+    }
+  }
+
+  private static void openStalledStreams(TestCluster target, RawGrpcClient grpc, int callCount) {
+    SubscribeRequest request =
+        SubscribeRequest.newBuilder()
+            .setShard(target.getClient().getTopology().getShard(LARGE_GET.getVertex()))
+            .setFrom(SubscribeRequest.From.EARLIEST)
+            .build();
+    for (int count = 0; count < callCount; count++) {
+      ClientCall<SubscribeRequest, StreamBatch> call =
+          grpc.channel.newCall(ChangeStreamsGrpc.getSubscribeMethod(), CallOptions.DEFAULT);
+      call.start(new ClientCall.Listener<>() {}, new Metadata());
+      call.sendMessage(request);
+      call.halfClose();
     }
   }
 
