@@ -7,6 +7,13 @@
 - Fix: A proposal counts only if its holder's committed configuration is the newest one. Any other holder lacks a committed entry, so no
   candidate wins with that log.
 - Test: `MembershipTest.recoveryDoesNotWaitForVoterOfOverwrittenConfiguration`.
-- Limit: If the others instead undo the move, and both lose the commit point of that one entry in a reboot, the promotion
-  still looks like a successor, and they wait for its destination.
-  `MembershipTest.recoveryDoesNotWaitForDestinationOfUndoneMove` shows that, as an expected failure.
+
+## After an undone move
+
+- Showed as: If the others instead undid the move, and both lost the commit point of that one entry in a reboot, the promotion
+  still looked like a successor, and they waited for its destination.
+- Fix: A leader removes a learner only after it has committed a configuration in its own term, and repeats the present one if it has none.
+  The removal then proves in every log that a configuration has committed which the holder of the promotion lacks.
+  The term of each configuration in `TermReply` would prove the same, but changes the protocol and the rule that keeps votes safe.
+- Test: `MembershipTest.recoveryDoesNotWaitForDestinationOfUndoneMove`.
+- Cost: One more entry in a move that changes its leader before its last step.

@@ -81,6 +81,11 @@ final class Membership {
           ? MembershipResult.NOT_LEADER
           : MembershipResult.NOT_READY;
     }
+    if (!configuration.isVoter(nodeId) && configuration.index() < termStartIndex) {
+      // An earlier leader may hold an overwritten promotion of nodeId. Recovery ignores that once
+      // a later configuration has committed, which the removal then proves for this unchanged one.
+      return proposeChange(nodeId, configuration.voters(), configuration.learners(), List.of());
+    }
     // A voter first becomes a learner. The second entry then proves in every log that the first has
     // committed, so that no recovery waits for the removed voter after the commit index is lost.
     List<Integer> learners =

@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -137,9 +136,9 @@ class MembershipTest {
     assertThat(cluster.disks.get(1).appliedEntries).contains(saved);
   }
 
-  /** An expected failure. This module cannot depend on the one with {@code @ExpectedFailure}. */
-  @Test
-  void recoveryDoesNotWaitForDestinationOfUndoneMove() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void recoveryDoesNotWaitForDestinationOfUndoneMove(int unappliedCount) {
     repeatUntilDone(() -> leader.addLearner(4));
     cluster.startWithEmptyDisk(4);
     cluster.runFor(1000);
@@ -153,18 +152,14 @@ class MembershipTest {
     // The reboots lose the commit index of the removal.
     cluster.healNetwork();
     for (int nodeId = 2; nodeId <= 3; nodeId++) {
-      cluster.disks.get(nodeId).appliedEntries.removeLast();
+      for (int index = 0; index < unappliedCount; index++) {
+        cluster.disks.get(nodeId).appliedEntries.removeLast();
+      }
       cluster.startWithoutWitness(nodeId, cluster.disks.get(nodeId));
     }
     cluster.runFor(10_000);
 
-    assertThat(cluster.getLeaderIds())
-        .as("the known issue is fixed; expect one leader, and remove it from the README")
-        .isEmpty();
-    cluster.restartReplica(4);
-    cluster.runFor(10_000);
-    assertThat(cluster.getLeaderIds()).as("the leaders once node 4 answers").hasSize(1);
-    Assumptions.abort("Known issue: recovery waits for the destination of an undone move");
+    assertThat(cluster.getLeaderIds()).hasSize(1);
   }
 
   @Test
