@@ -4,8 +4,10 @@ import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Node;
 import io.raftgraph.engine.runtime.Platform;
 import io.raftgraph.engine.shard.ShardSettings;
+import io.raftgraph.protocol.v1.Problem;
 import io.raftgraph.storage.NodeStorage;
 import io.raftgraph.storage.file.FileSystem;
+import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -49,6 +51,7 @@ public final class DiskSpace {
     node.getPlatform()
         .getMeterRegistry()
         .gauge("raftgraph.disk.full", this, space -> space.isFull ? 1 : 0);
+    node.addProblemSource(() -> listProblems(node.getConfig().nodeId()));
     takeSample();
     EngineLoop loop = node.getControlLoop();
     loop.scheduleRepeating(SAMPLE_INTERVAL_NS, () -> startSample(loop));
@@ -86,6 +89,20 @@ public final class DiskSpace {
   /** Sets the size of the largest snapshot that a replica of {@code loop} would write now. */
   void setCheckpointBytes(EngineLoop loop, long byteCount) {
     checkpointBytesByLoop.set(loop.getIndex(), byteCount);
+  }
+
+  private List<Problem> listProblems(int nodeId) {
+    if (!isFull) {
+      return List.of();
+    }
+    return List.of(
+        Problem.newBuilder()
+            .setSeverity(Problem.Severity.CRITICAL)
+            .setDescription(
+                "Node %d has less free disk space than `disk.reserve`, or cannot allocate a file, so its shards refuse puts."
+                    .formatted(nodeId))
+            .setRemedy("Free space or inodes on its disk, or lower the retention.")
+            .build());
   }
 
   private void startSample(EngineLoop loop) {

@@ -6,6 +6,7 @@ import io.raftgraph.engine.runtime.Node;
 import io.raftgraph.engine.runtime.Setting;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
+import io.raftgraph.protocol.v1.Problem;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -37,6 +38,7 @@ public final class MemoryLimit {
             "raftgraph.memory.limit.ratio",
             this,
             limit -> (double) limit.usedBytes / limit.limitBytes);
+    node.addProblemSource(() -> listProblems(node.getConfig().nodeId()));
   }
 
   /** Starts sampling the replicas of {@code loop}. */
@@ -48,6 +50,19 @@ public final class MemoryLimit {
 
   boolean isExceeded() {
     return usedBytes > limitBytes;
+  }
+
+  private List<Problem> listProblems(int nodeId) {
+    if (!isExceeded()) {
+      return List.of();
+    }
+    return List.of(
+        Problem.newBuilder()
+            .setSeverity(Problem.Severity.CRITICAL)
+            .setDescription(
+                "Node %d has reached `memory.limit`, so its shards refuse puts.".formatted(nodeId))
+            .setRemedy("Delete or expire data, raise `memory.limit`, or add nodes.")
+            .build());
   }
 
   private static long parseLimit(String text) {
