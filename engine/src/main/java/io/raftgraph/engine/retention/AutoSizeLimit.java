@@ -43,7 +43,7 @@ final class AutoSizeLimit {
    * @param writtenBytes the growth of the log since the last call; 0 if it has no new change
    */
   long updateLimit(long nowNs, long logBytes, long spareBytes, long writtenBytes) {
-    long targetBytes = (logBytes + spareBytes) / AVAILABLE_BYTES_PER_LOG_BYTE;
+    long targetBytes = getTargetBytes(logBytes, spareBytes);
     if (targetBytes >= logBytes || !hasSample) {
       lastSufficientNs = nowNs;
     }
@@ -66,7 +66,7 @@ final class AutoSizeLimit {
     long baseBytes = isLimiting ? limitBytes : Math.max(limitBytes, logBytes);
     if (hasLastingShortage(nowNs)) {
       baseBytes = Math.min(baseBytes, logBytes);
-      if (spareBytes == 0) {
+      if (appliesDeferredBytes(nowNs, spareBytes)) {
         baseBytes -= SHRINK_FACTOR * deferredBytes;
         deferredBytes = 0;
         if (isLimiting && !wasLimitingAboveReserve) {
@@ -97,6 +97,21 @@ final class AutoSizeLimit {
     isLimiting = false;
     hasSample = false;
     maxUnlimitedBytes = Long.MAX_VALUE;
+  }
+
+  /** Returns the size above which a log is short of space. */
+  static long getTargetBytes(long logBytes, long spareBytes) {
+    return (logBytes + spareBytes) / AVAILABLE_BYTES_PER_LOG_BYTE;
+  }
+
+  /** Returns whether the last limit was below the log's size, and the next one continues it. */
+  boolean isLimiting() {
+    return isLimiting;
+  }
+
+  /** Returns whether {@link #updateLimit} would subtract the deferred bytes from the limit. */
+  boolean appliesDeferredBytes(long nowNs, long spareBytes) {
+    return spareBytes == 0 && hasLastingShortage(nowNs);
   }
 
   long getDeferredBytes() {

@@ -12,7 +12,39 @@ import io.raftgraph.protocol.wire.WireWriter;
 final class DeferredBytes {
   private static final String KEY_PREFIX = "retention/deferred/";
 
+  /**
+   * Holds a count that has lowered the limit in a leader's memory, and the floor's sequence at that
+   * time. The entry that moves the floor thus also invalidates the count.
+   */
+  private static final String PENDING_KEY_PREFIX = "retention/pending/";
+
   private DeferredBytes() {}
+
+  /** Calls {@link AutoSizeLimit#updateLimit} with the counts of {@code nodeId}, and stores them. */
+  static long updateLimit(
+      Replica leader,
+      int nodeId,
+      AutoSizeLimit limit,
+      long logBytes,
+      long spareBytes,
+      long writtenBytes) {
+    long nowNs = leader.getLoop().getNowNs();
+    long deferredBytes = readCount(leader, nodeId);
+    long pendingBytes = readPendingCount(leader, nodeId);
+    if (limit.appliesDeferredBytes(nowNs, spareBytes)) {
+      pendingBytes += deferredBytes;
+      if (!limit.isLimiting()) {
+        // No earlier pending count is part of this limit.
+        deferredBytes = pendingBytes;
+      }
+    }
+    limit.setDeferredBytes(deferredBytes);
+    long limitBytes = limit.updateLimit(nowNs, logBytes, spareBytes, writtenBytes);
+    storeCount(leader, nodeId, limit.getDeferredBytes());
+    boolean hasShortage = logBytes > AutoSizeLimit.getTargetBytes(logBytes, spareBytes);
+    storePendingCount(leader, nodeId, hasShortage ? pendingBytes : 0);
+    return limitBytes;
+  }
 
   static long readCount(Replica leader, int nodeId) {
     SystemValue value = leader.getEvaluator().getSystemValue(KEY_PREFIX + nodeId);
@@ -27,5 +59,30 @@ final class DeferredBytes {
               KEY_PREFIX + nodeId,
               byteCount == 0 ? null : new WireWriter().writeLong(byteCount).toByteArray());
     }
+  }
+
+  private static long readPendingCount(Replica leader, int nodeId) {
+    SystemValue value = leader.getEvaluator().getSystemValue(PENDING_KEY_PREFIX + nodeId);
+    if (value == null) {
+      return 0;
+    }
+    WireReader input = new WireReader(value.bytes());
+    long byteCount = input.readLong();
+    return input.readLong() == getFloorSequence(leader) ? byteCount : 0;
+  }
+
+  private static void storePendingCount(Replica leader, int nodeId, long byteCount) {
+    if (byteCount != readPendingCount(leader, nodeId)) {
+      WireWriter output = new WireWriter().writeLong(byteCount).writeLong(getFloorSequence(leader));
+      leader
+          .getEvaluator()
+          .setSystemValue(
+              PENDING_KEY_PREFIX + nodeId, byteCount == 0 ? null : output.toByteArray());
+    }
+  }
+
+  private static long getFloorSequence(Replica leader) {
+    return RetentionFloor.decode(leader.getEvaluator().getSystemValue(RetentionFloor.KEY))
+        .sequence();
   }
 }

@@ -184,16 +184,13 @@ public final class RetentionService implements ReplicaListener {
               || (entry.getKey() == loop.getNodeId()
                   && limit.hasLastingShortage(nowNs)
                   && retention.backfillPause().isLasting()))) {
-        boolean isWritable = replica.isWritable();
-        if (isWritable) {
-          limit.setDeferredBytes(DeferredBytes.readCount(replica, entry.getKey()));
-        }
         // Without spare space the log grows only by deletes, which must not lower the limit.
+        long countedBytes = spareBytes > 0 ? writtenBytes : 0;
         long diskLimitBytes =
-            limit.updateLimit(nowNs, logBytes, spareBytes, spareBytes > 0 ? writtenBytes : 0);
-        if (isWritable) {
-          DeferredBytes.storeCount(replica, entry.getKey(), limit.getDeferredBytes());
-        }
+            replica.isWritable()
+                ? DeferredBytes.updateLimit(
+                    replica, entry.getKey(), limit, logBytes, spareBytes, countedBytes)
+                : limit.updateLimit(nowNs, logBytes, spareBytes, countedBytes);
         if (diskLimitBytes < logBytes) {
           limitBytes = Math.min(limitBytes, diskLimitBytes);
         }

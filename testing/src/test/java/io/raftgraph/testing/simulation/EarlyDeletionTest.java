@@ -117,9 +117,10 @@ final class EarlyDeletionTest {
     assertThat(getFloorSequence()).isGreaterThan(1);
   }
 
-  @Test
-  @ExpectedFailure("a log at disk.reserve does not shrink if its leader fails just before it would")
-  void writesThatUsedUpTheSpareSpaceAlsoCountIfTheLeaderFailsBeforeItLogsTheFloor() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void writesThatUsedUpTheSpareSpaceAlsoCountIfTheLeaderFailsBeforeItLogsTheFloor(
+      boolean restartsAllNodes) {
     writeUntilDiskIsBelowItsReserve();
     cluster.runFor(Duration.ofMinutes(9));
     int leaderId = cluster.findLeader(0).orElseThrow();
@@ -129,9 +130,19 @@ final class EarlyDeletionTest {
     // The followers receive the cleared count while the leader searches for the floor.
     cluster.runUntil(() -> leader.getEvaluator().getSystemValue(countKey) == null);
     cluster.crashNode(leaderId, Duration.ofSeconds(5));
+    if (restartsAllNodes) {
+      cluster.runFor(Duration.ofMillis(20));
+      cluster.crashNode(leaderId % 3 + 1, Duration.ZERO);
+      cluster.crashNode((leaderId + 1) % 3 + 1, Duration.ZERO);
+    }
     cluster.runFor(Duration.ofMinutes(12));
+    long floorSequence = getFloorSequence();
+    assertThat(floorSequence).as("the floor's sequence").isBetween(50L, 110L);
 
-    assertThat(getFloorSequence()).as("the floor's sequence").isGreaterThan(1);
+    setFreeBytes(3, RESERVE_BYTES / 2);
+    restartAllNodes();
+    cluster.runFor(Duration.ofMinutes(11));
+    assertThat(getFloorSequence()).isEqualTo(floorSequence);
   }
 
   @Test
