@@ -72,6 +72,7 @@ final class QuorumProbe {
               Waiter.of(
                   () -> {
                     if (replica.isCurrent()
+                        && !replica.getLoop().getNode().isStopping()
                         && replica.getAppliedState().getTerm() >= term
                         && !replica.getRaft().isRepairing()
                         && !RetentionFloor.needsBackfill(replica)

@@ -31,6 +31,7 @@ public final class Node {
   private final List<Supplier<List<Problem>>> problemSources = new CopyOnWriteArrayList<>();
   private final PeerHealth peerHealth;
   private volatile long activeUntilNs;
+  private volatile boolean isStopping;
   private volatile LongSupplier clusterTimeMs = () -> 0;
 
   public Node(NodeConfig config, Platform platform, ClusterMap clusterMap) {
@@ -40,6 +41,7 @@ public final class Node {
     addProblemSource(failures::listProblems);
     this.peerHealth = new PeerHealth(config.nodeId(), platform);
     addProblemSource(peerHealth::listProblems);
+    addProblemSource(this::listShutdownProblems);
 
     this.loopIndexByShard = assignLoops(config, new Topology(clusterMap));
     for (int index = 0; index < config.loopCount(); index++) {
@@ -118,6 +120,27 @@ public final class Node {
 
   public List<Problem> listProblems() {
     return problemSources.stream().flatMap(source -> source.get().stream()).toList();
+  }
+
+  /** Records that a planned stop has begun, which cannot be cancelled. */
+  public void markStopping() {
+    isStopping = true;
+  }
+
+  public boolean isStopping() {
+    return isStopping;
+  }
+
+  private List<Problem> listShutdownProblems() {
+    if (!isStopping) {
+      return List.of();
+    }
+    return List.of(
+        Problem.newBuilder()
+            .setSeverity(Problem.Severity.WARNING)
+            .setDescription("Node %d is shutting down.".formatted(config.nodeId()))
+            .setRemedy("Run `raftgraph admin safe-to-stop` before stopping another node.")
+            .build());
   }
 
   public List<EngineLoop> getLoops() {

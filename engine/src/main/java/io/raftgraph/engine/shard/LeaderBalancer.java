@@ -52,8 +52,6 @@ public final class LeaderBalancer {
   /** The shards that an operator has transferred to this node, until it leads them. */
   private final BitSet expeditedShards = new BitSet();
 
-  private boolean isStopping;
-
   private LeaderBalancer(EngineLoop loop, Replicas replicas, LeadershipRamp ramp) {
     this.loop = loop;
     this.replicas = replicas;
@@ -88,7 +86,6 @@ public final class LeaderBalancer {
    * transferred.
    */
   void handOver(Runnable onDone) {
-    isStopping = true;
     continueHandover(loop.getNowNs() + HANDOVER_TIMEOUT_NS, onDone);
   }
 
@@ -204,7 +201,7 @@ public final class LeaderBalancer {
   }
 
   private boolean canLead(Replica replica) {
-    return !isStopping
+    return !loop.getNode().isStopping()
         && replica.getRaft().role() == Role.FOLLOWER
         && !replica.getRaft().hasSlowDisk();
   }

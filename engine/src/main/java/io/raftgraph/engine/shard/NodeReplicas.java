@@ -126,6 +126,7 @@ public final class NodeReplicas implements StorageHost, AutoCloseable {
 
   /** Transfers all leaderships, and then runs {@code onDone} on some loop. */
   public void handOverLeadership(Runnable onDone) {
+    node.markStopping();
     AtomicInteger remainingLoops = new AtomicInteger(node.getLoops().size());
     Runnable onLoopDone =
         () -> {

@@ -36,6 +36,20 @@ class SafeToStopTest {
   }
 
   @Test
+  void nodeThatIsShuttingDownDoesNotCount() {
+    ScriptedShard shard = new ScriptedShard(Map.of());
+    try (SimulatedCluster cluster = shard.cluster) {
+      SimulatedProcess process = cluster.getMachine(3).process;
+      process.runOnNode(() -> process.getEngine().handOverLeadership(() -> {}));
+      shard.scheduler.runFor(3 * SECOND_NS);
+
+      assertThat(isSafeToStop(shard, 2)).isFalse();
+      assertThat(isSafeToStop(shard, 3)).isTrue();
+      assertThat(shard.describeProblems(1)).isEqualTo("Node 3 is shutting down.");
+    }
+  }
+
+  @Test
   void relayBetweenTheOtherReplicasIsNotSafeToStop() {
     ScriptedShard shard = new ScriptedShard(Map.of());
     try (SimulatedCluster cluster = shard.cluster) {
