@@ -7,4 +7,4 @@
 - Rejected: comparing every property. An application that adds `comment: ""` would have made each repeated import of a CSV file fail. Only the string columns of the command's JSON Lines files are compared, so a file in which no row has the field still matches an edge with `""`, and does not change it.
 - Limit: once an application has given that property another value, the edge fits both rows. A row takes such an edge last, and prefers the one with its own key. In a reordered file that may be the other row's edge, and the other row is then refused as ambiguous.
 - Test: `StoredDataImportIT.rowWithAnEmptyStringDoesNotOverwriteTheEdgeOfARowWithNull`, `reorderedRowsWithAnEmptyStringAndNullKeepTheirEdges`, `rowWithNullIsAmbiguousBesideAStoredEmptyString` and `rowsWithAnEmptyStringAndNullKeepTheirChangedEdges`.
-- Cost: a JSON Lines file with `""` needs `--equal-values merge` if an earlier import ignored that column, or an application exchanged `""` and no value. The temporary indexes have about two more entries per keyless row.
+- Cost: a JSON Lines file with `""` needs `--equal-values merge` if an earlier import ignored that column, or an application exchanged `""` and no value. The temporary indexes have about two more entries per keyless row. Repeating an import of 300,000 rows took 42.3, 22.6 and 16.5 s before the fix and 27.7, 21.7 and 17.3 s after it, in alternating runs on an overloaded machine, so any difference is below the noise.
