@@ -33,14 +33,16 @@ public final class ClusterReadiness {
         .isPresent();
   }
 
-  /** Returns whether each shard is led by its first node in {@code map}. */
+  /** Returns whether each group is led by its first node in {@code map}. */
   public static boolean hasPreferredLeaders(ClientBuilder client, String address, ClusterMap map) {
     return fetchStatus(client, address)
         .filter(
             status ->
-                status.getShardsList().stream()
-                    .allMatch(
-                        shard -> shard.getLeader() == map.getShards(shard.getShard()).getNodes(0)))
+                status.getMetadataGroup().getLeader() == map.getMetadataGroup().getNodes(0)
+                    && status.getShardsList().stream()
+                        .allMatch(
+                            shard ->
+                                shard.getLeader() == map.getShards(shard.getShard()).getNodes(0)))
         .isPresent();
   }
 
