@@ -7,8 +7,14 @@
 - Fix: While the repair between two shards is pending, a step also deletes an older or absent out half. Writes after an override have
   higher versions than lost ones, so they survive. The repair waits for the running deletes of a mismatched edge's endpoints.
   A first version changed the step's message but not the probe that shares its type; the simulator showed that.
-- Second cause: An erasure could start between the repair's check for running deletes and its rewrite. The target's shard now
-  makes that check, requests the rewrite, and defers deletes of the vertex until it has the mirror (`EdgeRewrites`). The source checks again when it rewrites.
-- Open, with an expected failure that injects the request: The deferral is in the leader's memory. A rewrite request that is delayed beyond an election in the target's shard, or beyond its
-  8 s timeout, can still meet a new erasure. See also [the repair](bug-repair-recreates-erased-vertex.md).
-- Test: `DeletionOverrideTest`. A delete that never ends was suspected too, but did not show.
+- Second cause: An erasure could start between the repair's check for running deletes and its rewrite. The first fix let the target's leader request
+  the rewrite and defer deletes in its memory. A request that was delayed beyond an election or its 8 s timeout still met a new erasure.
+- Second fix: The source's leader, which runs the rewrite and answers each deletion's flush, now holds the lock (`EdgeRewrites`, `FlushLocks`).
+  It delays those answers, asks the target for its running deletes, and rewrites in the same term. A deletion that began before that question is reported or
+  deferred by the leader that answers it. Any other, also on a later leader, sends its flush after the lock was taken, and so receives the mirror first.
+  `verify --repair-edges` had skipped the check, and now obeys it. An edge that is being deleted no longer prevents the rewrites of the others in its page.
+- Rejected: A durable deferral in the target. A new leader would also have to fence the delayed request at the source, durably, and an override loses either record.
+- Limit, by reading: If the target's leader fails after its answer and the source then answers no flush, a delete without `erase` takes the rewrite for an
+  unacknowledged write, which survives. An erasure has no bound for such a source. See also [the repair](bug-repair-recreates-erased-vertex.md).
+- Cost: A deletion's flush waits for a running rewrite into its shard: two commits and a call. `verify --repair-edges` fails if a mismatched edge's vertex is being deleted.
+- Test: `DeletionOverrideTest`, which injects the request at 200 offsets from an erasure, with and without leader failures. A delete that never ends was suspected too, but did not show.

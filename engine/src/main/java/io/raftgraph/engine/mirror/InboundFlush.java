@@ -3,7 +3,9 @@ package io.raftgraph.engine.mirror;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.raft.HistoryEpochs;
+import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
@@ -26,6 +28,9 @@ public final class InboundFlush {
 
   private record Wait(long number, long deadlineNs, Consumer<BitSet> onEnded) {}
 
+  /** Runs once the waits through {@code lastNumber} have ended. */
+  private record Barrier(long lastNumber, Runnable onReached) {}
+
   private final EngineLoop loop;
   private final int shard;
   private final int epoch;
@@ -37,7 +42,9 @@ public final class InboundFlush {
   private final BitSet backloggedSources = new BitSet();
   private final BitSet repairingSources = new BitSet();
   private final SequencedSet<Wait> waits = new LinkedHashSet<>();
+  private final ArrayDeque<Barrier> barriers = new ArrayDeque<>();
   private long lastNumber;
+  private boolean isClosed;
 
   public InboundFlush(Replica leader) {
     loop = leader.getLoop();
@@ -62,6 +69,28 @@ public final class InboundFlush {
   }
 
   /**
+   * Runs {@code onFlushed} once {@code source} has confirmed that its mirrors are saved here, and
+   * all waits that began before that have ended. Has no timeout; the end of the term may drop it.
+   */
+  public void awaitSource(int source, Runnable onFlushed) {
+    if (isClosed) {
+      return;
+    }
+    callFlush(
+        source,
+        true,
+        _ -> {
+          barriers.add(new Barrier(lastNumber, onFlushed));
+          runReachedBarriers();
+        },
+        () -> loop.schedule(TIMEOUT_NS, () -> awaitSource(source, onFlushed)));
+  }
+
+  void close() {
+    isClosed = true;
+  }
+
+  /**
    * Returns whether a source has answered that it may still restore in halves that an override
    * lost.
    */
@@ -80,21 +109,30 @@ public final class InboundFlush {
 
   private void sendCall(int source, long number, boolean awaitsBacklog) {
     backloggedSources.set(source, awaitsBacklog);
+    callFlush(
+        source,
+        awaitsBacklog,
+        reply -> {
+          repairingSources.set(source, HistoryEpochs.needsRepair(epoch, reply.readVarint32()));
+          if (reply.readBoolean()) {
+            onCallEnded(source, number);
+          } else {
+            sendCall(source, number, true);
+          }
+        },
+        () -> {
+          repairingSources.clear(source);
+          loop.schedule(RETRY_DELAY_NS, () -> onCallEnded(source, flushedNumbers[source]));
+        });
+  }
+
+  private void callFlush(
+      int source, boolean awaitsBacklog, Consumer<WireReader> onReply, Runnable onFailure) {
     ShardCall call =
         ShardCall.of(
             request -> request.writeVarint(shard).writeBoolean(awaitsBacklog),
-            reply -> {
-              repairingSources.set(source, HistoryEpochs.needsRepair(epoch, reply.readVarint32()));
-              if (reply.readBoolean()) {
-                onCallEnded(source, number);
-              } else {
-                sendCall(source, number, true);
-              }
-            },
-            _ -> {
-              repairingSources.clear(source);
-              loop.schedule(RETRY_DELAY_NS, () -> onCallEnded(source, flushedNumbers[source]));
-            });
+            onReply,
+            _ -> onFailure.run());
     long deadlineNs = loop.getNowNs() + (awaitsBacklog ? BACKLOG_TIMEOUT_NS : TIMEOUT_NS);
     loop.getCalls().callLeader(source, Mirrors.FLUSH_MIRRORS, deadlineNs, call);
   }
@@ -122,6 +160,14 @@ public final class InboundFlush {
   private void endWait(Wait wait) {
     if (waits.remove(wait)) {
       wait.onEnded.accept(findUnflushedSources(wait));
+      runReachedBarriers();
+    }
+  }
+
+  private void runReachedBarriers() {
+    while (!barriers.isEmpty()
+        && (waits.isEmpty() || waits.getFirst().number > barriers.getFirst().lastNumber)) {
+      barriers.removeFirst().onReached.run();
     }
   }
 

@@ -36,6 +36,7 @@ public final class Mirrors {
   private final LeaderScope<MirrorSender> senders;
   private final LeaderScope<MirrorReceiver> receivers;
   private final LeaderScope<InboundFlush> flushes;
+  private final LeaderScope<FlushLocks> flushLocks;
 
   public Mirrors(EngineLoop loop, Replicas replicas) {
     AtomicLong outboxBytes = new AtomicLong();
@@ -47,7 +48,8 @@ public final class Mirrors {
         replicas,
         MIRROR_BATCH,
         (leader, caller, request) -> receivers.get(leader).receiveBatch(caller, request));
-    flushes = new LeaderScope<>(replicas, InboundFlush::new, _ -> {});
+    flushes = new LeaderScope<>(replicas, InboundFlush::new, InboundFlush::close);
+    flushLocks = new LeaderScope<>(replicas, _ -> new FlushLocks(), _ -> {});
     replicas.registerCallHandler(FLUSH_MIRRORS, this::flushOutbox);
     loop.scheduleRepeating(
         MAINTENANCE_INTERVAL_NS,
@@ -68,6 +70,11 @@ public final class Mirrors {
     return flushes.get(leader);
   }
 
+  /** Returns the locks of {@code leader}, which must lead its shard. */
+  public FlushLocks getFlushLocks(Replica leader) {
+    return flushLocks.get(leader);
+  }
+
   private void flushOutbox(Replica replica, Caller caller, WireReader request) {
     int targetShard = request.readVarint32();
     boolean awaitsBacklog = request.readBoolean();
@@ -82,8 +89,12 @@ public final class Mirrors {
       return;
     }
     int repairedEpoch = replica.getEvaluator().getOverrideState().getRepairedEpoch(targetShard);
-    if (replica.getState().findLink(targetShard) == null) {
-      caller.reply().writeVarint(repairedEpoch).writeBoolean(true);
+    FlushLocks locks = getFlushLocks(replica);
+    boolean isLocked = locks.isLocked(targetShard);
+    if (isLocked && awaitsBacklog) {
+      locks.awaitRelease(targetShard, () -> answerFlush(replica, caller, targetShard, true));
+    } else if (isLocked || replica.getState().findLink(targetShard) == null) {
+      caller.reply().writeVarint(repairedEpoch).writeBoolean(!isLocked);
     } else if (awaitsBacklog) {
       BitSet targets = new BitSet();
       targets.set(targetShard);

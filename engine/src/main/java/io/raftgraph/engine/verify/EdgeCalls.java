@@ -7,27 +7,24 @@ import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Waiter;
-import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.function.ObjIntConsumer;
-import java.util.stream.Collectors;
 
 /**
  * Sends edge halves to the leaders of several shards on behalf of one call, which a failure ends.
  */
 final class EdgeCalls {
   private static final long TIMEOUT_NS = TimeUnit.SECONDS.toNanos(8);
+
+  /** The request of one call: a header, then {@code halves}. */
+  record Request(int shard, Consumer<WireWriter> writeHeader, List<EdgeHalf> halves) {}
 
   private final EngineLoop loop;
   private final Consumer<ErrorDetail> onFailure;
@@ -38,18 +35,10 @@ final class EdgeCalls {
     this.onFailure = onFailure;
   }
 
-  /**
-   * Passes the halves of all replies to {@code onReplies}, unless a call fails.
-   *
-   * @param writeHeader writes what precedes the halves in the request for a shard
-   */
-  void callShards(
-      MessageType type,
-      Map<Integer, List<EdgeHalf>> halvesByShard,
-      ObjIntConsumer<WireWriter> writeHeader,
-      Consumer<List<EdgeHalf>> onReplies) {
+  /** Passes the halves of all replies to {@code onReplies}, unless a call fails. */
+  void callShards(MessageType type, List<Request> requests, Consumer<List<EdgeHalf>> onReplies) {
     List<EdgeHalf> repliedHalves = new ArrayList<>();
-    pendingCallCount = halvesByShard.size();
+    pendingCallCount = requests.size();
     if (pendingCallCount == 0) {
       onReplies.accept(repliedHalves);
     }
@@ -60,20 +49,16 @@ final class EdgeCalls {
             onReplies.accept(repliedHalves);
           }
         };
-    halvesByShard.forEach(
-        (shard, halves) -> {
-          Consumer<WireWriter> writeRequest =
-              output -> {
-                writeHeader.accept(output, shard);
-                encodeHalves(halves, output);
-              };
-          loop.getCalls()
-              .callLeader(
-                  shard,
-                  type,
-                  loop.getNowNs() + TIMEOUT_NS,
-                  ShardCall.of(writeRequest, onReply, this::failCalls));
-        });
+    for (Request request : requests) {
+      Consumer<WireWriter> writeRequest =
+          request.writeHeader.andThen(output -> encodeHalves(request.halves, output));
+      loop.getCalls()
+          .callLeader(
+              request.shard,
+              type,
+              loop.getNowNs() + TIMEOUT_NS,
+              ShardCall.of(writeRequest, onReply, this::failCalls));
+    }
   }
 
   private void failCalls(ErrorDetail error) {
@@ -81,16 +66,6 @@ final class EdgeCalls {
       pendingCallCount = 0;
       onFailure.accept(error);
     }
-  }
-
-  static Map<Integer, List<EdgeHalf>> groupByShard(
-      Replica leader, List<EdgeHalf> halves, Function<EdgeHalf, Slice> getVertex) {
-    return halves.stream()
-        .collect(
-            Collectors.groupingBy(
-                half -> leader.getState().getShardOf(getVertex.apply(half)),
-                TreeMap::new,
-                Collectors.toList()));
   }
 
   static void awaitMirrors(

@@ -19,7 +19,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -35,10 +34,7 @@ import java.util.TreeMap;
  * </ol>
  */
 final class EdgePageCheck {
-  /**
-   * Request: {@link VerifyEdgesRequest}, and optionally {@link #isAutomatic}. Reply: {@link
-   * VerifyEdgesResponse}.
-   */
+  /** Request: {@link VerifyEdgesRequest}. Reply: {@link VerifyEdgesResponse}. */
   static final MessageType CHECK_PAGE = new MessageType(72);
 
   /** Request: the asking shard, then halves. Reply: those without an equal other half. */
@@ -61,16 +57,8 @@ final class EdgePageCheck {
   /** Empty selects all shards. */
   private final BitSet selectedPeers = new BitSet();
 
-  /** Set by {@link HalfEdgeRepair}, which repeats a page that fails. */
-  private final boolean isAutomatic;
-
   private EdgePageCheck(
-      Replica leader,
-      Caller caller,
-      VerifyEdgesRequest request,
-      boolean isAutomatic,
-      Mirrors mirrors) {
-    this.isAutomatic = isAutomatic;
+      Replica leader, Caller caller, VerifyEdgesRequest request, Mirrors mirrors) {
     this.mirrors = mirrors;
     this.leader = leader;
     this.caller = caller;
@@ -86,11 +74,8 @@ final class EdgePageCheck {
         (replica, caller, input) -> {
           var check =
               new EdgePageCheck(
-                  replica,
-                  caller,
-                  input.readMessage(VerifyEdgesRequest.parser()),
-                  input.hasRemaining() && input.readBoolean(),
-                  mirrors);
+                  replica, caller, input.readMessage(VerifyEdgesRequest.parser()), mirrors);
+
           awaitLeaderRead(replica, caller, check::startCheck);
         });
     replicas.registerCallHandler(
@@ -106,6 +91,12 @@ final class EdgePageCheck {
       return;
     }
     Arrays.setAll(repairedEpochs, leader.getEvaluator().getOverrideState()::getRepairedEpoch);
+    List<EdgeCalls.Request> requests = new ArrayList<>();
+    halvesByPeer.forEach(
+        (peerShard, halves) ->
+            requests.add(
+                new EdgeCalls.Request(
+                    peerShard, output -> output.writeVarint(leader.getShard()), halves)));
     EdgeCalls.awaitMirrors(
         mirrors,
         leader,
@@ -114,8 +105,7 @@ final class EdgePageCheck {
         () ->
             calls.callShards(
                 FIND_UNMATCHED,
-                halvesByPeer,
-                (output, _) -> output.writeVarint(leader.getShard()),
+                requests,
                 halves -> awaitLeaderRead(leader, caller, () -> confirmMismatches(halves))));
   }
 
@@ -169,11 +159,10 @@ final class EdgePageCheck {
         half -> !half.existsIn(leader.getState().getGraph(), half.direction(), cursor));
     unmatchedHalves.forEach(half -> response.addMismatches(half.toEdge()));
     calls.callShards(
-        EdgeRewrites.REPAIR_EDGES,
+        EdgeRewrites.REWRITE_EDGES,
         request.getRepair()
-            ? EdgeCalls.groupByShard(leader, unmatchedHalves, EdgeHalf::target)
-            : Map.of(),
-        (output, shard) -> output.writeBoolean(isAutomatic).writeVarint(repairedEpochs[shard]),
+            ? EdgeRewrites.createRequests(leader.getState(), unmatchedHalves, repairedEpochs)
+            : List.of(),
         _ -> caller.reply().writeMessage(response.build()));
   }
 

@@ -104,7 +104,7 @@ final class HalfEdgeRepair {
     }
     ShardCall call =
         ShardCall.of(
-            output -> output.writeMessage(request.build()).writeBoolean(true),
+            output -> output.writeMessage(request.build()),
             reply -> onPageChecked(shards, reply.readMessage(VerifyEdgesResponse.parser())),
             _ -> loop.schedule(POLL_INTERVAL_NS, () -> retryPage(shards, position)));
     loop.getCalls()

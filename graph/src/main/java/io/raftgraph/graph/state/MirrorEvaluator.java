@@ -7,6 +7,8 @@ import io.raftgraph.graph.store.EdgeDirection;
 import io.raftgraph.graph.store.GraphStore;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.v1.Change.Cause;
+import io.raftgraph.protocol.v1.Change.Operation;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.wire.WireReader;
 import java.util.Arrays;
@@ -87,10 +89,36 @@ final class MirrorEvaluator {
   }
 
   private void readLocalBeforeImage() {
-    PendingGraph.setImages(
-        mirror,
-        graph.findEdge(mirror.target, EdgeDirection.IN, mirror.label, mirror.source, mirror.key),
-        mirror.isPut() ? mirror.after : null,
-        mirror.cause);
+    PendingGraph.Element inHalf =
+        graph.findEdge(mirror.target, EdgeDirection.IN, mirror.label, mirror.source, mirror.key);
+    if (inHalf == null || !mayBeErased(inHalf)) {
+      PendingGraph.setImages(mirror, inHalf, mirror.isPut() ? mirror.after : null, mirror.cause);
+    } else if (mirror.isPut()) {
+      appendErasure(inHalf);
+      PendingGraph.setImages(mirror, null, mirror.after, mirror.cause);
+    } else {
+      PendingGraph.setImages(mirror, null, null, Cause.ERASURE);
+    }
+  }
+
+  /**
+   * Returns whether the source may have erased the values of {@code inHalf} before {@link #mirror}.
+   * If the source had the edge, only a shard that has lost mirrors can have missed an erasure.
+   */
+  private boolean mayBeErased(PendingGraph.Element inHalf) {
+    return !inHalf.properties.isEmpty()
+        && (!mirror.hasBefore
+            || (evaluator.getOverrideState().getEpoch() > 0
+                && !mirror.before.equals(inHalf.properties)));
+  }
+
+  /** Appends a delete of {@code inHalf} whose version is just below that of {@link #mirror}. */
+  private void appendErasure(PendingGraph.Element inHalf) {
+    ChangeView erasure = new ChangeView().decode(encodedMirror);
+    erasure.operation = Operation.DELETE_IN_EDGE;
+    erasure.timestampMs = inHalf.timestampMs;
+    erasure.edgeVersion--;
+    PendingGraph.setImages(erasure, null, null, Cause.ERASURE);
+    graph.appendEdgeChange(erasure);
   }
 }

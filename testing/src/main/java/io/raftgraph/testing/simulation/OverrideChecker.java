@@ -79,7 +79,12 @@ final class OverrideChecker {
 
   private void checkInHalves(List<Entry> history) {
     Map<EdgeChange, Integer> counts = new HashMap<>();
-    for (Change change : selectChanges(history, OverrideChecker::isInHalf)) {
+    List<Change> changes = selectChanges(history, OverrideChecker::isInHalf);
+    for (int index = 0; index < changes.size(); index++) {
+      Change change = changes.get(index);
+      if (index + 1 < changes.size() && isErasureOfStaleHalf(change, changes.get(index + 1))) {
+        continue;
+      }
       EdgeChange half = EdgeChange.of(change);
       inHalves.add(half);
       if (counts.merge(half, 1, Integer::sum)
@@ -114,6 +119,19 @@ final class OverrideChecker {
         && change.getCause() == Change.Cause.WRITE
         && change.hasBefore() == change.hasAfter()
         && change.getBefore().equals(change.getAfter());
+  }
+
+  /** Such a delete has no out half. It belongs to the put that follows it, which is checked. */
+  private boolean isErasureOfStaleHalf(Change change, Change next) {
+    Edge expectedEdge =
+        next.getEdge().toBuilder()
+            .setVersion(next.getEdge().getVersion() - 1)
+            .setTimestampMs(change.getEdge().getTimestampMs())
+            .build();
+    return change.getCause() == Change.Cause.ERASURE
+        && next.hasAfter()
+        && change.getEdge().equals(expectedEdge)
+        && !originsByOutHalf.containsKey(EdgeChange.of(change));
   }
 
   private static boolean isInHalf(Change change) {

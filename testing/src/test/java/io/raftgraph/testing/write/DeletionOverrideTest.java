@@ -22,6 +22,7 @@ import io.raftgraph.testing.simulation.BlockingCluster;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -59,8 +60,6 @@ final class DeletionOverrideTest {
   }
 
   @Test
-  @ExpectedFailure(
-      "a put that overwrites a stale in half has its erased values as the before-image")
   void repairOfAnErasedEdgeThatIsPutAgainStreamsNoErasedValue() {
     putEdge(1, 1);
     isolateSurvivor();
@@ -73,6 +72,22 @@ final class DeletionOverrideTest {
     assertThat(cluster.getChanges(TARGET_SHARD))
         .extracting(Change::getBefore)
         .doesNotContain(erasedImage);
+    assertEdgeCount(1);
+  }
+
+  @Test
+  void deleteOfAnErasedEdgeThatIsPutAgainStreamsNoErasedValue() {
+    putEdge(1, 1);
+    isolateSurvivor();
+    writeMutation(1, Mutations.withErasure(Mutations.deleteVertex(SOURCE)));
+    putEdge(1, 2);
+    overrideShard(TARGET_SHARD);
+    cluster.runFor(Duration.ofMillis(300));
+    writeMutation(1, Mutations.deleteEdge(SOURCE, "paid", TARGET, ""));
+    cluster.runFor(Duration.ofSeconds(20));
+
+    assertEdgeCount(0);
+    assertThat(cluster.getChanges(TARGET_SHARD)).noneMatch(Change::hasBefore);
   }
 
   @Test
@@ -129,28 +144,79 @@ final class DeletionOverrideTest {
 
   /** Sends the request that a deposed leader of the target's shard has left in the network. */
   @Test
-  @ExpectedFailure("a delayed rewrite gives an edge a new version, which a running erasure skips")
   void erasureIncludesAnEdgeWhoseRewriteIsDelayed() {
     startErasureOfManyEdges();
-    ShardCall rewrite = ShardCall.of(DeletionOverrideTest::writeRewriteRequest, _ -> {}, _ -> {});
-    EngineLoop loop =
-        cluster.getReplica(cluster.findLeader(SOURCE_SHARD).orElseThrow(), SOURCE_SHARD).getLoop();
-    long deadlineNs = loop.getNowNs() + Duration.ofSeconds(8).toNanos();
-    loop.execute(
-        () -> loop.getCalls().callLeader(SOURCE_SHARD, REWRITE_EDGES, deadlineNs, rewrite));
+    sendRewrite(TARGET, IntStream.range(0, 20).mapToObj(index -> "p" + 100 * index).toList());
 
     assertTargetIsErased();
   }
 
-  private static void writeRewriteRequest(WireWriter output) {
-    output.writeBoolean(true).writeVarint(0);
-    for (int index = 0; index < 2000; index += 100) {
+  @Test
+  void erasuresThatRaceWithRewritesLeaveNoEdge() {
+    checkErasuresDuringRewrites(_ -> {});
+  }
+
+  @Test
+  void erasuresThatRaceWithRewritesAndLeaderFailuresLeaveNoEdge() {
+    checkErasuresDuringRewrites(
+        index -> {
+          if (index % 13 == 0) {
+            int shard = index % 2 == 0 ? TARGET_SHARD : SOURCE_SHARD;
+            cluster.isolateNode(cluster.findLeader(shard).orElseThrow());
+            cluster.runFor(Duration.ofSeconds(2));
+            cluster.healNetwork();
+            cluster.runFor(Duration.ofSeconds(10));
+          }
+        });
+  }
+
+  /** Starts each erasure between 0 and 10 ms before or after the rewrite of its edge. */
+  private void checkErasuresDuringRewrites(IntConsumer injectFault) {
+    List<VertexId> targets =
+        IntStream.range(0, 200).mapToObj(index -> findVertex("t" + index, TARGET_SHARD)).toList();
+    putEdges(targets, 1);
+    for (int index = 0; index < targets.size(); index++) {
+      VertexId target = targets.get(index);
+      WriteRequest erasure =
+          Mutations.createRequest(Mutations.withErasure(Mutations.deleteVertex(target))).toBuilder()
+              .setRequestId("erasure-" + index)
+              .build();
+      Duration erasureDelay = Duration.ofNanos(100_000L * (index - targets.size() / 2));
+      if (!erasureDelay.isNegative()) {
+        sendRewrite(target, List.of(""));
+        cluster.runFor(erasureDelay);
+      }
+      var _ = cluster.send(1, erasure);
+      if (erasureDelay.isNegative()) {
+        cluster.runFor(erasureDelay.negated());
+        sendRewrite(target, List.of(""));
+      }
+      injectFault.accept(index);
+      cluster.call(1, erasure, WriteResponse.parser());
+    }
+
+    assertTargetIsErased();
+  }
+
+  private void sendRewrite(VertexId target, List<String> edgeKeys) {
+    ShardCall rewrite =
+        ShardCall.of(output -> writeRewriteRequest(output, target, edgeKeys), _ -> {}, _ -> {});
+    EngineLoop loop = cluster.getReplica(1, SOURCE_SHARD).getLoop();
+    long deadlineNs = loop.getNowNs() + Duration.ofSeconds(8).toNanos();
+    loop.execute(
+        () -> loop.getCalls().callLeader(SOURCE_SHARD, REWRITE_EDGES, deadlineNs, rewrite));
+  }
+
+  private static void writeRewriteRequest(
+      WireWriter output, VertexId target, List<String> edgeKeys) {
+    output.writeVarint(0);
+    for (String edgeKey : edgeKeys) {
       output
           .writeBoolean(true)
           .writeBytes(SOURCE.toByteArray())
           .writeString("paid")
-          .writeBytes(TARGET.toByteArray())
-          .writeString("p" + index)
+          .writeBytes(target.toByteArray())
+          .writeString(edgeKey)
           .writeLong(0);
     }
   }
