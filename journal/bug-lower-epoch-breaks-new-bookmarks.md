@@ -6,7 +6,8 @@
 - Cause: `MirrorChannel.getPeerIndex` and `MirrorLink.recordProgress` keep the maximum of the target's positions, whose high bits hold the epoch.
   The intact shard therefore puts the lost history's position into new bookmarks, and `awaitBookmark` aborts for an epoch above the applied one.
   In the simulator, the link still holds epoch 3 after an edge was saved in epoch 2, and the same read succeeds without the bookmark.
-- Open: No fix was attempted. Use a `LEADER` read without the bookmark.
-- Wrong guess: Another `force-leader` on the shard's leader would raise the epoch, as it does for [refused mirrors](bug-second-override-fences-mirrors.md).
-  In the simulator it gets `CONDITION_FAILED`, "node 2 leads shard 0, so it needs no override".
-- Test: `ConcurrentOverrideTest.lowerEpochSatisfiesTheBookmarkOfANewEdge` is expected to fail.
+- Fix: After a [switch between concurrent histories](bug-second-override-fences-mirrors.md), bookmarks take the position from `PeerHistories`, which logs it with each trim.
+- Rejected: Resetting the link's position by a log record. `LinkSummary` combines these records out of order, which is right only for a maximum.
+- Wrong guess: Another `force-leader` on the shard's leader would raise the epoch, as it does for refused mirrors.
+  It got `CONDITION_FAILED`, because the survey ignored the epoch in that position. It now includes the followed epoch.
+- Test: `ConcurrentOverrideTest.lowerEpochSatisfiesTheBookmarkOfANewEdge` and `lowerEpochSatisfiesABookmarkFromTheNextLeaderOfTheNeighbor`.

@@ -6,6 +6,5 @@
 - Cause, by reading: The [repair of the lower epoch](bug-second-override-skips-repair.md) logs a delete of that edge, but the intact shard
   [refuses its mirror](bug-second-override-fences-mirrors.md). The pass is repeated, and `InboundFlush` keeps reporting a repairing source.
   The simulator agrees: the in half remains, the outbox is not empty, and the delete succeeds if the lost history wrote no edge.
-- Open: No fix was attempted. It is a regression in availability: 0.2.0 runs the delete, but repairs nothing.
-  In the simulator, the delete succeeds after another `force-leader` on the shard's leader. No error message suggests that command.
-- Test: `ConcurrentOverrideTest.repairOfALowerEpochDoesNotBlockDeletes` is expected to fail.
+- Fix: The intact shard [accepts the mirrors of a concurrent history](bug-second-override-fences-mirrors.md), so the pass ends.
+- Test: `ConcurrentOverrideTest.repairOfALowerEpochDoesNotBlockDeletes`.

@@ -14,17 +14,10 @@
   | Second override | 2 | 0 | 0 | 2 |
   | First survivor has returned | 3 | 1 | 0 | 3 |
 
-- Open: No fix was attempted. The change that caused this regression stays, because the bug that it fixed needs no operator error.
-  `raftgraph verify --repair-edges` restores the in halves.
-- Design, untested: Only the intact shard knows that it has repaired another history, so it must request the missing scan.
-  1. Before the first page of a pass, it commits the pass's epoch. If the previous one was concurrent, it also commits a flag that requires
-     a reverse scan. `repaired-epoch/` is not enough: the first history can return after a pass has deleted halves but before it has ended,
-     and that key then still holds the first epoch.
-  2. While the flag is set, a pass is due, and `HalfEdgeRepair` also sends `CHECK_PAGE` to the overridden shard, with its own shard as
-     `peer_shards`. Each request names the epoch, and a leader of another epoch refuses it. The entry that records the repair clears the flag.
-  3. While that scan is due, `delete_vertex` and deletes of in edges wait in the intact shard, as they do in an overridden one.
-     Otherwise an erasure still misses the edges. This costs availability while the overridden shard is down.
-  4. Unsolved: a target that was erased during the second history. The first history has discarded its records of unchanged puts at the end
-     of its own repair, so `OverrideState.isLastPutBeforeOverride` can no longer prove that such an edge is older than the erasure.
-- Test: `ConcurrentOverrideTest.returningOverrideRestoresItsInHalves` is expected to fail.
-  `manualRepairRestoresTheInHalvesOfAReturningOverride` checks the same scenario's preconditions and the remedy.
+- Fix: Only the intact shard knows that it has followed another history, so it requests the missing scan. It logs each switch (`PeerHistories`) no later than
+  the first mirror, trim or deletion that depends on it, and clears its repaired epoch. The next pass then also checks the overridden shard's halves.
+  A pass that spans a switch does not count. Stale routing causes no switch: it only makes the shard ask the leader.
+- Cost: Until that pass has ended, `delete_vertex` and deletes of in edges wait in the intact shard, if the overridden one answers. Each other shard scans that one once per switch.
+- Limit: A target that was erased during the second history returns with the first history's edges, like other [edges whose delete the source has lost](bug-repair-recreates-erased-vertex.md).
+  The first history ended its own repair, so it records no unchanged puts. Both shards have the same state if it acknowledged such a put after its return, and the edge must then stay.
+- Test: `ConcurrentOverrideTest` (`returningOverride…`, `erasureWaitsForTheInHalvesOfAReturningOverride`) and `AlternatingHistoriesTest`.

@@ -53,7 +53,18 @@ public final class HistoryEpochs {
   }
 
   public static int getEpochOfHistory(long historyNumber) {
-    return getEpoch(historyNumber << QUOTIENT_SHIFT);
+    return getEpoch(getFirstTermOfHistory(historyNumber));
+  }
+
+  public static long getFirstTermOfHistory(long historyNumber) {
+    return historyNumber << QUOTIENT_SHIFT;
+  }
+
+  /** Orders two history numbers by generation. A result of 0 leaves their order in time unknown. */
+  public static int compareGenerations(long historyNumber, long otherNumber) {
+    return Integer.compare(
+        getGeneration(getFirstTermOfHistory(historyNumber)),
+        getGeneration(getFirstTermOfHistory(otherNumber)));
   }
 
   public static long getFirstTerm(int epoch) {

@@ -34,6 +34,7 @@ public final class InboundFlush {
   private final EngineLoop loop;
   private final int shard;
   private final int epoch;
+  private final PeerHistories histories;
 
   /** By source shard: the last wait that began before an answered call. */
   private final long[] flushedNumbers;
@@ -41,12 +42,14 @@ public final class InboundFlush {
   private final BitSet callingSources = new BitSet();
   private final BitSet backloggedSources = new BitSet();
   private final BitSet repairingSources = new BitSet();
+  private final BitSet unrepairedSources = new BitSet();
   private final SequencedSet<Wait> waits = new LinkedHashSet<>();
   private final ArrayDeque<Barrier> barriers = new ArrayDeque<>();
   private long lastNumber;
   private boolean isClosed;
 
-  public InboundFlush(Replica leader) {
+  public InboundFlush(Replica leader, PeerHistories histories) {
+    this.histories = histories;
     loop = leader.getLoop();
     shard = leader.getShard();
     epoch = leader.getEvaluator().getOverrideState().getEpoch();
@@ -98,6 +101,20 @@ public final class InboundFlush {
     return !repairingSources.isEmpty();
   }
 
+  /**
+   * Returns whether in halves from a source that has answered may be of writes that it has lost.
+   */
+  public boolean hasUnrepairedSource() {
+    return !unrepairedSources.isEmpty();
+  }
+
+  /**
+   * Updates {@link PeerHistories} with the history of the leader of {@code source}, if it answers.
+   */
+  public void queryHistory(int source) {
+    callFlush(source, false, _ -> {}, () -> {});
+  }
+
   private void callSource(int source) {
     long number = lastNumber;
     if (waits.isEmpty() || callingSources.get(source) || flushedNumbers[source] >= number) {
@@ -113,7 +130,11 @@ public final class InboundFlush {
         source,
         awaitsBacklog,
         reply -> {
-          repairingSources.set(source, HistoryEpochs.needsRepair(epoch, reply.readVarint32()));
+          unrepairedSources.set(source, !isClosed && histories.isRepairPending(source));
+          repairingSources.set(
+              source,
+              HistoryEpochs.needsRepair(epoch, reply.readVarint32())
+                  || (unrepairedSources.get(source) && histories.hasSwitched(source)));
           if (reply.readBoolean()) {
             onCallEnded(source, number);
           } else {
@@ -122,6 +143,7 @@ public final class InboundFlush {
         },
         () -> {
           repairingSources.clear(source);
+          unrepairedSources.clear(source);
           loop.schedule(RETRY_DELAY_NS, () -> onCallEnded(source, flushedNumbers[source]));
         });
   }
@@ -131,7 +153,10 @@ public final class InboundFlush {
     ShardCall call =
         ShardCall.of(
             request -> request.writeVarint(shard).writeBoolean(awaitsBacklog),
-            onReply,
+            reply -> {
+              histories.observeLeader(source, reply.readVarint(), reply.readVarint());
+              onReply.accept(reply);
+            },
             _ -> onFailure.run());
     long deadlineNs = loop.getNowNs() + (awaitsBacklog ? BACKLOG_TIMEOUT_NS : TIMEOUT_NS);
     loop.getCalls().callLeader(source, Mirrors.FLUSH_MIRRORS, deadlineNs, call);

@@ -36,6 +36,7 @@ final class MirrorChannel {
   private final int targetShard;
   private final MirrorLink link;
   private final MirrorTerms terms;
+  private final PeerHistories histories;
   private final UnsavedDeletes unsavedDeletes;
   private final ArrayDeque<Batch> batches = new ArrayDeque<>();
   private final ArrayDeque<Wait> waits = new ArrayDeque<>();
@@ -44,7 +45,13 @@ final class MirrorChannel {
   private long acknowledgedIndex;
   private boolean isRetryScheduled;
 
-  MirrorChannel(MirrorSender sender, Replica replica, MirrorTerms terms, int targetShard) {
+  MirrorChannel(
+      MirrorSender sender,
+      Replica replica,
+      MirrorTerms terms,
+      PeerHistories histories,
+      int targetShard) {
+    this.histories = histories;
     this.terms = terms;
     this.sender = sender;
     this.replica = replica;
@@ -69,7 +76,9 @@ final class MirrorChannel {
    * mirror.
    */
   long getPeerIndex() {
-    return Math.max(acknowledgedIndex, link.getPeerIndex());
+    return histories.hasSwitched(targetShard)
+        ? histories.getPosition(targetShard)
+        : Math.max(acknowledgedIndex, link.getPeerIndex());
   }
 
   /** Notifies {@code barrier} when the present tail is acknowledged; false if it already is. */
@@ -104,6 +113,7 @@ final class MirrorChannel {
       replica
           .getEvaluator()
           .recordMirrorProgress(targetShard, acknowledged.version(), acknowledgedIndex);
+      histories.logPosition(targetShard);
     }
     return link.getTrimmedVersion() == link.getTailVersion();
   }
@@ -163,8 +173,11 @@ final class MirrorChannel {
 
     @Override
     protected void onReply(WireReader reply) {
+      long historyNumber = reply.readVarint();
+      long position = reply.readVarint();
+      histories.observeLeader(targetShard, historyNumber, position);
       if (reply.readBoolean()) {
-        acknowledge(this, reply.readVarint());
+        acknowledge(this, position);
       } else {
         rewind();
       }

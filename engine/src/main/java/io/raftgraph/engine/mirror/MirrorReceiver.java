@@ -1,10 +1,10 @@
 package io.raftgraph.engine.mirror;
 
 import io.raftgraph.engine.runtime.Caller;
-import io.raftgraph.engine.shard.BookmarkPositions;
 import io.raftgraph.engine.shard.LeaderCalls;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Waiter;
+import io.raftgraph.graph.state.Evaluator;
 import io.raftgraph.graph.state.MirrorBatchHeader;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.wire.WireReader;
@@ -26,11 +26,13 @@ final class MirrorReceiver {
   private record WaitingBatch(Caller caller, WireReader request) {}
 
   private final Replica leader;
+  private final Mirrors mirrors;
   private final ArrayDeque<WaitingBatch> waitingBatches = new ArrayDeque<>();
   private int waitingBytes;
   private boolean isReleaseScheduled;
 
-  MirrorReceiver(Replica leader) {
+  MirrorReceiver(Replica leader, Mirrors mirrors) {
+    this.mirrors = mirrors;
     this.leader = leader;
   }
 
@@ -66,12 +68,12 @@ final class MirrorReceiver {
     waitingBytes = 0;
     while (!waitingBatches.isEmpty()) {
       WaitingBatch batch = waitingBatches.remove();
-      LeaderCalls.dispatchCall(MirrorReceiver::acceptBatch, leader, batch.caller, batch.request);
+      LeaderCalls.dispatchCall(this::acceptBatch, leader, batch.caller, batch.request);
     }
   }
 
   /** Applies no admission control: two shards with full outboxes would deadlock. */
-  private static void acceptBatch(Replica leader, Caller caller, WireReader request) {
+  private void acceptBatch(Replica leader, Caller caller, WireReader request) {
     MirrorBatchHeader header = MirrorBatchHeader.decode(request);
     long sourceTerm = leader.getLoop().getTopology().getLeaderTerm(header.sourceShard());
     if (header.sourceEpoch() < HistoryEpochs.getHistoryNumber(sourceTerm)) {
@@ -83,14 +85,22 @@ final class MirrorReceiver {
       return;
     }
 
-    boolean isAccepted = leader.getEvaluator().acceptMirrors(header, request);
+    Evaluator evaluator = leader.getEvaluator();
+    long senderEpoch = evaluator.getMirrorSenderEpoch(header.sourceShard());
+    if (header.sourceEpoch() < senderEpoch
+        && HistoryEpochs.areConcurrent(
+            sourceTerm, HistoryEpochs.getFirstTermOfHistory(senderEpoch))) {
+      evaluator.switchMirrorSender(header);
+    }
+    boolean isAccepted = evaluator.acceptMirrors(header, request);
+    if (header.sourceEpoch() > 0) {
+      PeerHistories histories = mirrors.getPeerHistories(leader);
+      histories.observeLeader(header.sourceShard(), header.sourceEpoch(), header.sourceIndex());
+      histories.logPosition(header.sourceShard());
+    }
     LeaderCalls.awaitCommit(
         leader,
         caller,
-        () ->
-            caller
-                .reply()
-                .writeBoolean(isAccepted)
-                .writeVarint(BookmarkPositions.getAppliedPosition(leader)));
+        () -> Mirrors.writePosition(leader, caller.reply()).writeBoolean(isAccepted));
   }
 }

@@ -156,17 +156,6 @@ public final class LeaderOverride {
     }
   }
 
-  /** Without this record the override still holds, but its repair repeats no lost delete. */
-  private static void recordOverride(Replica replica, long overrideTerm, int previousEpoch) {
-    Runnable logRecord =
-        () -> {
-          if (!replica.isMetadataGroup() && replica.getTerm() == overrideTerm) {
-            replica.getEvaluator().getOverrideState().recordOverride(previousEpoch);
-          }
-        };
-    replica.awaitWritable(Waiter.of(logRecord, () -> {}));
-  }
-
   private static void forceLeadership(Replica replica, Caller caller, long surveyedTerm) {
     EngineLoop loop = replica.getLoop();
     RaftNode raft = replica.getRaft();
@@ -177,7 +166,6 @@ public final class LeaderOverride {
             Math.max(
                 loop.getTopology().getLeaderTerm(replica.getShard()), raft.getHighestSeenTerm()));
     long lastIndex = raft.lastIndex();
-    int previousEpoch = HistoryEpochs.getEpoch(raft.term());
     if (OverrideSurvey.isBlockingLeader(
         raft.leaderId(), raft.term(), loop.getNodeId(), knownTerm)) {
       caller.fail(createLeaderError(raft.leaderId(), replica.getShard()));
@@ -191,16 +179,12 @@ public final class LeaderOverride {
           "An operator made this replica the only voter of shard {}; entries after {} are lost",
           replica.getShard(),
           lastIndex);
-      long overrideTerm = raft.term();
       // Until its entry is applied, a crash can undo the override.
       replica.awaitApplied(
           lastIndex + 1,
           loop.getNowNs() + TIMEOUT_NS,
           Waiter.of(
-              () -> {
-                loop.runNextCycle(() -> recordOverride(replica, overrideTerm, previousEpoch));
-                caller.reply().writeVarint(lastIndex);
-              },
+              () -> caller.reply().writeVarint(lastIndex),
               () ->
                   caller.fail(
                       ErrorCode.OUTCOME_UNKNOWN,

@@ -1,6 +1,7 @@
 package io.raftgraph.engine.repair;
 
 import io.raftgraph.engine.metadata.MetadataStore;
+import io.raftgraph.engine.mirror.PeerHistories;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.PeerHealth;
@@ -8,7 +9,6 @@ import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
-import io.raftgraph.graph.state.MirrorLink;
 import io.raftgraph.graph.state.OverrideState;
 import io.raftgraph.protocol.v1.NodeInfo;
 import io.raftgraph.protocol.wire.WireReader;
@@ -73,11 +73,10 @@ final class OverrideSurvey {
     if (replica.getShard() == overriddenShard) {
       return replica.getRaft().getHighestSeenTerm();
     }
-    MirrorLink link = replica.getState().findLink(overriddenShard);
     return HistoryEpochs.getFirstTerm(
         Math.max(
             OverrideState.readRepairedEpoch(replica.getState(), overriddenShard),
-            link == null ? 0 : HistoryEpochs.getEpochOfHistory(link.getPeerEpoch())));
+            PeerHistories.readKnownEpoch(replica.getState(), overriddenShard)));
   }
 
   /** Returns {@code shard} and, for a graph shard, the other graph shards of {@code nodeId}. */

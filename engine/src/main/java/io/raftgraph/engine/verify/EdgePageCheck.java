@@ -9,6 +9,7 @@ import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.shard.TaskGuard;
 import io.raftgraph.engine.shard.Waiter;
 import io.raftgraph.graph.store.EdgeCursor;
+import io.raftgraph.graph.store.EdgeDirection;
 import io.raftgraph.graph.store.RowCursor;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.VerifyEdgesRequest;
@@ -18,6 +19,7 @@ import io.raftgraph.protocol.wire.WireReader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
@@ -50,6 +52,12 @@ final class EdgePageCheck {
   private final VerifyEdgesResponse.Builder response = VerifyEdgesResponse.newBuilder();
   private final SortedMap<Integer, List<EdgeHalf>> halvesByPeer = new TreeMap<>();
   private final EdgeCalls calls;
+
+  /**
+   * In halves above the last received version, which a mirror of a concurrent history can lower. No
+   * deletion would cover them, so they count as mismatches.
+   */
+  private final List<EdgeHalf> uncoveredHalves = new ArrayList<>();
 
   /** By shard: its last epoch that this shard had repaired when it read the page. */
   private final int[] repairedEpochs;
@@ -118,6 +126,9 @@ final class EdgePageCheck {
         halvesByPeer
             .computeIfAbsent(leader.getState().getShardOf(row.neighbor()), _ -> new ArrayList<>())
             .add(EdgeHalf.copyOf(row));
+        if (exceedsReceivedVersion(row)) {
+          uncoveredHalves.add(EdgeHalf.copyOf(row));
+        }
         response.setCheckedCount(response.getCheckedCount() + 1);
         byteCount +=
             row.vertex().length()
@@ -130,6 +141,13 @@ final class EdgePageCheck {
         return;
       }
     }
+  }
+
+  private boolean exceedsReceivedVersion(RowCursor row) {
+    int peerShard = leader.getState().getShardOf(row.neighbor());
+    return row.direction() == EdgeDirection.IN
+        && mirrors.getPeerHistories(leader).hasSwitched(peerShard)
+        && row.version() > leader.getState().getLink(peerShard).getReceivedVersion();
   }
 
   private static void findUnmatched(
@@ -153,7 +171,9 @@ final class EdgePageCheck {
         });
   }
 
-  private void confirmMismatches(List<EdgeHalf> unmatchedHalves) {
+  private void confirmMismatches(List<EdgeHalf> repliedHalves) {
+    Set<EdgeHalf> unmatchedHalves = new LinkedHashSet<>(repliedHalves);
+    unmatchedHalves.addAll(uncoveredHalves);
     EdgeCursor cursor = new EdgeCursor();
     unmatchedHalves.removeIf(
         half -> !half.existsIn(leader.getState().getGraph(), half.direction(), cursor));

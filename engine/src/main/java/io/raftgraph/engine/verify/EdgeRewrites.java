@@ -19,6 +19,7 @@ import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -96,7 +97,7 @@ final class EdgeRewrites {
 
   /** Returns one {@link #REWRITE_EDGES} request per pair of shards. */
   static List<EdgeCalls.Request> createRequests(
-      ShardState state, List<EdgeHalf> halves, int[] repairedEpochs) {
+      ShardState state, Collection<EdgeHalf> halves, int[] repairedEpochs) {
     Map<ShardPair, List<EdgeHalf>> halvesByPair = new LinkedHashMap<>();
     for (EdgeHalf half : halves) {
       var pair = new ShardPair(state.getShardOf(half.source()), state.getShardOf(half.target()));

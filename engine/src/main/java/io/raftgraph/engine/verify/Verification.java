@@ -26,7 +26,7 @@ public final class Verification {
   public static void install(EngineLoop loop, Replicas replicas, Mirrors mirrors) {
     ReplicaDigests.install(replicas);
     EdgePageCheck.install(replicas, mirrors);
-    HalfEdgeRepair.install(loop, replicas);
+    HalfEdgeRepair.install(loop, replicas, mirrors);
     loop.getEndpoints()
         .register(
             VerifyReplicasRequest.class,

@@ -124,8 +124,7 @@ final class ShardWriteHandler {
         return;
       }
       window.extendForFutureAttempt(leader, isAgeUnknown ? 0 : sentAttemptTimeMs);
-      // An in half that is restored after the deletion would recreate its vertex.
-      boolean awaitsRepair = isFlushed && mirrors.getInboundFlush(leader).hasRepairingSource();
+      boolean awaitsRepair = isFlushed && needsRepair(leader, summary);
       outcome = awaitsRepair ? null : evaluateRequest(leader, identity, request);
     }
     if (outcome == null) {
@@ -135,6 +134,16 @@ final class ShardWriteHandler {
     leader.awaitCommit(
         new PendingReply(
             leader, sender, caller, identity, outcome, summary, deadlineNs, deletions));
+  }
+
+  /**
+   * An in half that is restored after a deletion would recreate its vertex, and one with the
+   * timestamp of a lost write would be selected wrongly.
+   */
+  private boolean needsRepair(Replica leader, MutationSummary summary) {
+    InboundFlush flush = mirrors.getInboundFlush(leader);
+    return flush.hasRepairingSource()
+        || (flush.hasUnrepairedSource() && summary.deletesInEdgesByTime());
   }
 
   /** Commits the refusal first, so that it also holds for an attempt whose claim was skipped. */

@@ -278,6 +278,17 @@ public final class Evaluator {
     return mirrors.acceptBatch(header, input);
   }
 
+  /** Returns the {@link MirrorBatchHeader#sourceEpoch} below which mirrors are refused. */
+  public long getMirrorSenderEpoch(int sourceShard) {
+    return mirrors.getSenderEpoch(sourceShard);
+  }
+
+  /** Lets {@link #acceptMirrors} accept the sender of {@code header}, whose epoch is lower. */
+  public void switchMirrorSender(MirrorBatchHeader header) {
+    openEntry();
+    mirrors.switchSender(header);
+  }
+
   /**
    * Logs the present state of an edge as a new change, so that its mirror overwrites an in half
    * that disagrees. {@code edge} supplies only the edge's identity.

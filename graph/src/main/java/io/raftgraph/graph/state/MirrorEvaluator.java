@@ -36,6 +36,14 @@ final class MirrorEvaluator {
     return receivedBySource[sourceShard].getLastVersion();
   }
 
+  long getSenderEpoch(int sourceShard) {
+    return receivedBySource[sourceShard].peerEpoch;
+  }
+
+  void switchSender(MirrorBatchHeader header) {
+    logDivergence(header, receivedBySource[header.sourceShard()]);
+  }
+
   /** See {@link Evaluator#acceptMirrors}. */
   boolean acceptBatch(MirrorBatchHeader header, WireReader input) {
     ReceivedMirrors received = receivedBySource[header.sourceShard()];

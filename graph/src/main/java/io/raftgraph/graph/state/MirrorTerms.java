@@ -28,6 +28,7 @@ public final class MirrorTerms {
   private final TreeMap<Long, Long> numbersByFirstVersion = new TreeMap<>(Map.of(0L, 0L));
   private final long ownFirstVersion;
   private final Term ownTerm;
+  private final long previousTerm;
 
   /** Logs the start of {@code term}, in which {@code evaluator} must have made no change yet. */
   public MirrorTerms(ShardState state, Evaluator evaluator, long term) {
@@ -37,11 +38,17 @@ public final class MirrorTerms {
     if (stored != null) {
       numbersByFirstVersion.putAll(decodePairs(stored.bytes()));
     }
+    previousTerm = requireNonNull(numbersByFirstVersion.lastEntry()).getValue();
     numbersByFirstVersion.put(ownFirstVersion, term);
     numbersByFirstVersion
         .headMap(numbersByFirstVersion.floorKey(state.getLinks().getFirstUntrimmedBound()))
         .clear();
     evaluator.setSystemValue(KEY, encodePairs(numbersByFirstVersion));
+  }
+
+  /** Returns the term of the last earlier leader that may have evaluated a write, or 0. */
+  public long getPreviousTerm() {
+    return previousTerm;
   }
 
   /** Returns the term of the mirror that follows {@code position} in the outbox of {@code link}. */

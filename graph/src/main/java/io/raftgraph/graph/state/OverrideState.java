@@ -73,9 +73,13 @@ public final class OverrideState {
     }
   }
 
-  /** Records that this release has run the override from {@code previousEpoch} to this epoch. */
+  /**
+   * Records that this release runs the first leader of its epoch, unless the last leader's {@code
+   * previousEpoch} is the same.
+   */
   public void recordOverride(int previousEpoch) {
-    if (getRepairedEpoch(shard) >= previousEpoch || getTrackedEpoch() == previousEpoch) {
+    if (previousEpoch < epoch
+        && (getRepairedEpoch(shard) >= previousEpoch || getTrackedEpoch() == previousEpoch)) {
       storeEpoch(TRACKED_EPOCH_KEY, epoch);
     }
   }

@@ -26,7 +26,7 @@ final class ReceivedMirrors {
   /** Encoded pairs of a term and its last version. */
   private byte[] earlierTerms = {};
 
-  /** The highest epoch of any sender. */
+  /** The epoch of the last accepted sender. */
   long peerEpoch;
 
   /** Whether an operator's override lost saved writes, so that halves may disagree. */
@@ -66,8 +66,11 @@ final class ReceivedMirrors {
       return Long.MAX_VALUE;
     }
     NavigableMap<Long, Long> versionsByTerm = MirrorTerms.decodePairs(earlierTerms);
+    // A sender with a lower, concurrent epoch has new mirrors in terms below all stored ones.
     boolean isForgotten =
-        versionsByTerm.size() == MAX_EARLIER_TERMS && header.term() < versionsByTerm.firstKey();
+        header.sourceEpoch() > lastSenderEpoch
+            && versionsByTerm.size() == MAX_EARLIER_TERMS
+            && header.term() < versionsByTerm.firstKey();
     return isForgotten ? Long.MAX_VALUE : versionsByTerm.getOrDefault(header.term(), 0L);
   }
 

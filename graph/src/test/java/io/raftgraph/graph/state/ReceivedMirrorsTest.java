@@ -25,6 +25,17 @@ class ReceivedMirrorsTest {
   }
 
   @Test
+  void termsOfALowerEpochDoNotCountAsReceived() {
+    for (int term = 100; term <= 102 + ReceivedMirrors.MAX_EARLIER_TERMS; term++) {
+      received.addMirror(createHeader(2, term), 10L * term);
+    }
+
+    assertThat(received.findReceivedVersion(createHeader(1, 50))).isZero();
+    received.addMirror(createHeader(1, 50), 500);
+    assertThat(received.findReceivedVersion(createHeader(1, 51))).isZero();
+  }
+
+  @Test
   void mirrorOfAnEarlierTermNeverFollowsALaterOneOfItsHistory() {
     received.addMirror(createHeader(0, 2), 20);
 

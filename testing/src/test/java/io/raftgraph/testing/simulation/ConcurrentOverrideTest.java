@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.raftgraph.client.Mutations;
 import io.raftgraph.engine.mirror.InboundFlush;
+import io.raftgraph.engine.mirror.PeerHistories;
 import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.MessageType;
+import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Waiter;
@@ -26,6 +29,7 @@ import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -33,6 +37,9 @@ import org.junit.jupiter.api.Test;
 final class ConcurrentOverrideTest {
   private static final int NODE_COUNT = 4;
   private static final Duration PHASE_DURATION = Duration.ofSeconds(10);
+  private static final MessageType MIRROR_BATCH = new MessageType(60);
+  private static final int CONCURRENT_EPOCH = 100;
+  private static final int SECOND_GENERATION_EPOCH = 200;
 
   // Nodes 2 and 3 are alone in their racks, so each shard is on both, and on node 1 or 4.
   private static final int FIRST_SURVIVOR_ID = 3;
@@ -69,24 +76,85 @@ final class ConcurrentOverrideTest {
     storeRepairOfLostEpochInNeighbor();
     int survivorId = loseInHalf();
 
-    cluster.call(
-        survivorId,
-        Mutations.createRequest(
-            Mutations.withErasure(
-                Mutations.deleteVertex(BlockingCluster.findVertex("account", 0)))),
-        WriteResponse.parser());
+    eraseVertex(survivorId, 0);
     cluster.runFor(PHASE_DURATION);
 
     assertThat(countEdges(1, EdgeDirection.OUT)).isZero();
   }
 
   @Test
-  @ExpectedFailure(
-      "a returning override lacks the in halves that a later override's repair deleted")
   void returningOverrideRestoresItsInHalves() {
     int targetShard = restartFirstSurvivorAfterSecondRepair();
 
     assertThat(countEdges(targetShard, EdgeDirection.IN)).as("in halves").isOne();
+  }
+
+  @Test
+  void erasureWaitsForTheInHalvesOfAReturningOverride() {
+    int targetShard = overrideWhileFirstSurvivorIsDown();
+    cluster.runFor(PHASE_DURATION.multipliedBy(2));
+    waitForFirstHistory();
+
+    eraseVertex(FIRST_SURVIVOR_ID, targetShard);
+    cluster.runFor(PHASE_DURATION);
+
+    assertThat(countEdges(0, EdgeDirection.OUT)).isZero();
+    assertThat(countEdges(targetShard, EdgeDirection.IN)).isZero();
+  }
+
+  @Test
+  void returningOverrideRepairsTheEdgesOfTheDiscardedHistory() {
+    int intactShard = overrideWhileFirstSurvivorIsDown();
+    cluster.runFor(PHASE_DURATION);
+    putEdge(SECOND_SURVIVOR_ID, 0, intactShard, "discarded");
+    putEdge(SECOND_SURVIVOR_ID, intactShard, 0, "kept");
+    waitForFirstHistory();
+    putEdge(FIRST_SURVIVOR_ID, 0, intactShard, "new");
+    cluster.runFor(PHASE_DURATION);
+
+    assertThat(countEdges(0, EdgeDirection.OUT)).isEqualTo(2);
+    assertThat(countEdges(intactShard, EdgeDirection.IN)).isEqualTo(2);
+    assertThat(countEdges(0, EdgeDirection.IN)).isOne();
+  }
+
+  @Test
+  void lowerEpochSatisfiesABookmarkFromTheNextLeaderOfTheNeighbor() {
+    int intactShard = findIntactShard();
+    overrideWithLowerEpoch(() -> putEdge(FIRST_SURVIVOR_ID, intactShard, 0));
+    putEdge(SECOND_SURVIVOR_ID, intactShard, 0, "new");
+    cluster.runFor(PHASE_DURATION);
+    cluster.restartNode(cluster.findLeader(intactShard).orElseThrow());
+    cluster.runFor(PHASE_DURATION);
+
+    String bookmark = putEdge(SECOND_SURVIVOR_ID, intactShard, 0, "new").getBookmark();
+
+    assertThatCode(() -> readVertex(SECOND_SURVIVOR_ID, bookmark)).doesNotThrowAnyException();
+  }
+
+  /** The mirror changes no edge, but its version becomes the bound of the next deletion. */
+  @Test
+  void erasureCoversAnEdgeAfterALowerVersionFromAConcurrentHistory() {
+    int survivorId = overrideShard();
+    putEdge(survivorId);
+    Change.Builder delete = cluster.getChanges(0).getLast().toBuilder();
+    delete.setOperation(Change.Operation.DELETE_OUT_EDGE).clearAfter();
+    delete.getEdgeBuilder().setKey("absent").setVersion(1);
+    ShardCall batch =
+        ShardCall.of(
+            output -> {
+              createLostHeader(CONCURRENT_EPOCH).encode(output);
+              output.writeVarint(1).writeMessage(delete.build());
+            },
+            _ -> {},
+            _ -> {});
+    EngineLoop loop = cluster.getReplica(survivorId, 0).getLoop();
+    long deadlineNs = loop.getNowNs() + PHASE_DURATION.toNanos();
+    loop.execute(() -> loop.getCalls().callLeader(1, MIRROR_BATCH, deadlineNs, batch));
+    cluster.runUntil(() -> !cluster.getChanges(1).getLast().hasAfter());
+
+    eraseVertex(survivorId, 1);
+
+    assertThat(countEdges(0, EdgeDirection.OUT)).isZero();
   }
 
   @Test
@@ -104,7 +172,6 @@ final class ConcurrentOverrideTest {
   }
 
   @Test
-  @ExpectedFailure("the repair of a lower epoch does not end, and blocks delete_vertex")
   void repairOfALowerEpochDoesNotBlockDeletes() {
     int intactShard = findIntactShard();
     overrideWithLowerEpoch(() -> putEdge(FIRST_SURVIVOR_ID, 0, intactShard));
@@ -115,8 +182,6 @@ final class ConcurrentOverrideTest {
   }
 
   @Test
-  @ExpectedFailure(
-      "after an override with a lower epoch, no replica satisfies new edges' bookmarks")
   void lowerEpochSatisfiesTheBookmarkOfANewEdge() {
     int intactShard = findIntactShard();
     overrideWithLowerEpoch(() -> putEdge(FIRST_SURVIVOR_ID, intactShard, 0));
@@ -188,10 +253,9 @@ final class ConcurrentOverrideTest {
   }
 
   @Test
-  @ExpectedFailure("a shard that stored a lost override refuses the edges of a lower epoch")
   void shardThatKnowsOnlyALostOverrideAcceptsEdges() {
     int survivorId = overrideShard();
-    storeLostEpochInNeighbor();
+    storeLostEpochInNeighbor(CONCURRENT_EPOCH);
 
     assertThatCode(() -> putEdge(survivorId)).doesNotThrowAnyException();
   }
@@ -199,7 +263,7 @@ final class ConcurrentOverrideTest {
   @Test
   void overrideOfTheLeaderEndsTheRefusalOfItsEdges() {
     overrideShard();
-    storeLostEpochInNeighbor();
+    storeLostEpochInNeighbor(SECOND_GENERATION_EPOCH);
     int leaderId = cluster.findLeader(0).orElseThrow();
     assertThatThrownBy(() -> putEdge(leaderId)).hasMessageStartingWith("OUTCOME_UNKNOWN");
 
@@ -214,7 +278,7 @@ final class ConcurrentOverrideTest {
   @Test
   void flushOfAnOutboxThatIsRefusedEndsAfterItsDeadline() {
     int survivorId = overrideShard();
-    storeLostEpochInNeighbor();
+    storeLostEpochInNeighbor(SECOND_GENERATION_EPOCH);
     assertThatThrownBy(() -> putEdge(survivorId)).hasMessageStartingWith("OUTCOME_UNKNOWN");
     Replica neighbor = cluster.getReplica(cluster.findLeader(1).orElseThrow(), 1);
     EngineLoop loop = neighbor.getLoop();
@@ -222,7 +286,7 @@ final class ConcurrentOverrideTest {
 
     loop.execute(
         () ->
-            new InboundFlush(neighbor)
+            new InboundFlush(neighbor, new PeerHistories(neighbor))
                 .awaitMirrors(
                     InboundFlush.TIMEOUT_NS,
                     loop.getNowNs() + PHASE_DURATION.toNanos(),
@@ -278,6 +342,19 @@ final class ConcurrentOverrideTest {
    * that lacks it. Returns the shard of the edge's target, after the first survivor has restarted.
    */
   private int restartFirstSurvivorAfterSecondRepair() {
+    int targetShard = overrideWhileFirstSurvivorIsDown();
+    cluster.runFor(PHASE_DURATION.multipliedBy(2));
+    assertThat(countEdges(targetShard, EdgeDirection.IN)).as("after the second repair").isZero();
+    cluster.runFor(PHASE_DURATION.multipliedBy(4));
+    return targetShard;
+  }
+
+  private void waitForFirstHistory() {
+    cluster.runUntil(() -> cluster.findLeader(0).equals(Optional.of(FIRST_SURVIVOR_ID)));
+  }
+
+  /** Returns the shard of the edge's target. The first survivor restarts after three phases. */
+  private int overrideWhileFirstSurvivorIsDown() {
     int lostNodeId = findLostNode();
     int targetShard = findIntactShard();
     putVertex(FIRST_SURVIVOR_ID);
@@ -295,9 +372,6 @@ final class ConcurrentOverrideTest {
     cluster.crashNode(FIRST_SURVIVOR_ID, PHASE_DURATION.multipliedBy(3));
     cluster.forceLeader(SECOND_SURVIVOR_ID, 0);
     cluster.healNetwork();
-    cluster.runFor(PHASE_DURATION.multipliedBy(2));
-    assertThat(countEdges(targetShard, EdgeDirection.IN)).as("after the second repair").isZero();
-    cluster.runFor(PHASE_DURATION.multipliedBy(4));
     return targetShard;
   }
 
@@ -332,6 +406,15 @@ final class ConcurrentOverrideTest {
         .orElseThrow();
   }
 
+  private void eraseVertex(int nodeId, int shard) {
+    cluster.call(
+        nodeId,
+        Mutations.createRequest(
+            Mutations.withErasure(
+                Mutations.deleteVertex(BlockingCluster.findVertex("account", shard)))),
+        WriteResponse.parser());
+  }
+
   private void deleteVertex(int nodeId, String label) {
     cluster.call(
         nodeId,
@@ -355,15 +438,18 @@ final class ConcurrentOverrideTest {
     return leader.getState().getGraph().getEdgeCount(direction);
   }
 
-  private void storeLostEpochInNeighbor() {
+  private void storeLostEpochInNeighbor(int epoch) {
     Replica neighbor = cluster.getReplica(cluster.findLeader(1).orElseThrow(), 1);
-    long lostTerm = HistoryEpochs.getFirstTerm(100);
-    MirrorBatchHeader header =
-        new MirrorBatchHeader(0, HistoryEpochs.getHistoryNumber(lostTerm), lostTerm, 0, 0, true);
+    MirrorBatchHeader header = createLostHeader(epoch);
     Runnable acceptBatch =
         () -> neighbor.getEvaluator().acceptMirrors(header, new WireReader(new byte[0]));
     neighbor.getLoop().execute(() -> neighbor.awaitWritable(Waiter.of(acceptBatch, () -> {})));
     cluster.runFor(PHASE_DURATION);
+  }
+
+  private static MirrorBatchHeader createLostHeader(int epoch) {
+    long lostTerm = HistoryEpochs.getFirstTerm(epoch);
+    return new MirrorBatchHeader(0, HistoryEpochs.getHistoryNumber(lostTerm), lostTerm, 0, 0, true);
   }
 
   private void putEdge(int nodeId) {

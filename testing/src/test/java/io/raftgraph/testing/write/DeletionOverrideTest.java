@@ -12,6 +12,7 @@ import io.raftgraph.graph.state.Deletion;
 import io.raftgraph.graph.state.ShardState;
 import io.raftgraph.graph.store.EdgeDirection;
 import io.raftgraph.protocol.v1.Change;
+import io.raftgraph.protocol.v1.DeleteEdges;
 import io.raftgraph.protocol.v1.Mutation;
 import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.protocol.v1.WriteRequest;
@@ -117,6 +118,55 @@ final class DeletionOverrideTest {
     putEdge(1, 2);
     overrideShard(SOURCE_SHARD);
     writeMutation(1, ERASE_TARGET);
+
+    assertTargetIsErased();
+  }
+
+  @Test
+  void timeWindowIgnoresTheTimestampOfALostPut() {
+    deleteWindowAfterLostTimestamp(2000);
+
+    assertEdgeCount(1);
+  }
+
+  @Test
+  void timeWindowSelectsTheTimestampOfTheSurvivingPut() {
+    deleteWindowAfterLostTimestamp(1000);
+
+    assertEdgeCount(0);
+  }
+
+  /** The override loses the change of the out half's timestamp from 1000 to 2000. */
+  private void deleteWindowAfterLostTimestamp(long fromMs) {
+    Mutation.Builder put = Mutations.putEdge(SOURCE, "paid", TARGET, "", Map.of()).toBuilder();
+    put.getPutEdgeBuilder().setTimestampMs(1000);
+    writeMutation(1, put.build());
+    isolateSurvivor();
+    put.getPutEdgeBuilder().setTimestampMs(2000);
+    writeMutation(1, put.build());
+    overrideShard(SOURCE_SHARD);
+    // Stops the replaced leader, which would answer the deletion's flush.
+    cluster.runFor(Duration.ofMillis(300));
+
+    DeleteEdges.Builder window =
+        DeleteEdges.newBuilder()
+            .setVertex(TARGET)
+            .setDirection(DeleteEdges.Direction.IN)
+            .setFromMs(fromMs)
+            .setToMs(fromMs + 1);
+    writeMutation(1, Mutation.newBuilder().setDeleteEdges(window).build());
+    cluster.runFor(Duration.ofSeconds(20));
+  }
+
+  @Test
+  void repairRepeatsALostDeleteIfTheSurvivorCrashesAfterItsOverride() {
+    putEdge(1, 1);
+    isolateSurvivor();
+    writeMutation(1, ERASE_TARGET);
+    cluster.forceLeader(SURVIVOR_ID, SOURCE_SHARD);
+    cluster.crashNode(SURVIVOR_ID, Duration.ofSeconds(1));
+    cluster.runFor(Duration.ofSeconds(10));
+    cluster.healNetwork();
 
     assertTargetIsErased();
   }
@@ -294,8 +344,13 @@ final class DeletionOverrideTest {
     isolateSurvivor();
     writeMutation(1, ERASE_TARGET);
     Replica survivor = cluster.getReplica(SURVIVOR_ID, SOURCE_SHARD);
-    survivor.getLoop().execute(() -> survivor.getRaft().forceLeadership(0));
-    cluster.runUntil(survivor::isLeader);
+    cluster.forceLeader(SURVIVOR_ID, SOURCE_SHARD);
+    cluster.runFor(Duration.ofSeconds(1));
+    survivor
+        .getLoop()
+        .execute(() -> survivor.getEvaluator().setSystemValue("override/tracked-epoch", null));
+    cluster.runFor(Duration.ofSeconds(1));
+    cluster.restartNode(SURVIVOR_ID);
     cluster.healNetwork();
     cluster.runFor(Duration.ofSeconds(20));
 
