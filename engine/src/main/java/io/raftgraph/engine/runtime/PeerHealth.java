@@ -65,6 +65,12 @@ public final class PeerHealth {
     return record == null ? 0 : record.latencyNs;
   }
 
+  /** Returns for how long {@code nodeId} has answered no probe, without this node's own pauses. */
+  public long getUnansweredNs(int nodeId) {
+    PeerRecord record = findRecord(nodeId);
+    return record == null ? 0 : record.getUnansweredNs();
+  }
+
   /** Returns whether {@code nodeId} is healthy and has spare capacity. */
   public boolean canTakeLoad(int nodeId) {
     return getState(nodeId) == State.HEALTHY && !isSaturated(nodeId) && !isTooCold(nodeId);

@@ -50,7 +50,7 @@ final class PeerRecord {
 
   private long sampleTimeNs = NEVER;
   private boolean isAwaitingReply;
-  private long unansweredNs;
+  private volatile long unansweredNs;
   private long coldUntilNs;
 
   PeerRecord(int nodeId) {
@@ -102,7 +102,8 @@ final class PeerRecord {
 
   void onTick(long nowNs, long tickNs, long referenceNs) {
     isCold = isCold && nowNs < coldUntilNs;
-    unansweredNs += isAwaitingReply ? tickNs : 0;
+    long previousNs = unansweredNs;
+    unansweredNs = previousNs + (isAwaitingReply ? tickNs : 0);
     long maxSampleNs = computeMaxSampleNs(referenceNs);
     while (!pendingProbes.isEmpty() && nowNs - pendingProbes.element() >= maxSampleNs) {
       addSample(pendingProbes.remove(), maxSampleNs);

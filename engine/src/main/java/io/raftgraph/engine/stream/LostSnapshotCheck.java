@@ -39,7 +39,8 @@ final class LostSnapshotCheck {
 
   /**
    * Fails {@code caller} if all members lack the snapshot at {@code index}; otherwise runs {@code
-   * redirect}.
+   * redirect}. A member that has been silent for a lease lacks it, or renewals would keep the
+   * consumer waiting for as long as that node is down.
    */
   static void start(Replica leader, Caller caller, long index, Runnable redirect) {
     EngineLoop loop = leader.getLoop();
@@ -55,8 +56,13 @@ final class LostSnapshotCheck {
               ShardCall.of(
                   request -> request.writeVarint(index),
                   reply -> check.countAnswer(reply.readBoolean(), redirect),
-                  _ -> check.countAnswer(false, redirect)));
+                  _ -> check.countAnswer(isSilentForALease(loop, nodeId), redirect)));
     }
+  }
+
+  private static boolean isSilentForALease(EngineLoop loop, int nodeId) {
+    return loop.getNode().getPeerHealth().getUnansweredNs(nodeId)
+        >= loop.getSettings().get(StreamSettings.SNAPSHOT_LEASE).toNanos();
   }
 
   private void countAnswer(boolean lacksSnapshot, Runnable redirect) {

@@ -176,20 +176,27 @@ class UnreadResponsesIT {
                     .setNodeCount(1)
                     .addJvmOptions(List.of("-Xmx256m"))
                     .putNodeSetting(1, "node.connection_idle_timeout", "2s"))) {
-      node.getClient()
-          .write(
-              Mutations.createRequest(
-                  Mutations.putVertex(LARGE_GET.getVertex(), Map.of("text", TEXT))));
+      // Together, these exceed the flow control window of a call.
+      for (String letter : List.of("a", "b", "c")) {
+        node.getClient()
+            .write(
+                Mutations.createRequest(
+                    Mutations.putVertex(
+                        LARGE_GET.getVertex(), Map.of("text", TEXT.replace("x", letter)))));
+      }
       CompletableFuture<Boolean> disconnection = new CompletableFuture<>();
       while (clients.size() < 9) {
         RawGrpcClient grpc = new RawGrpcClient(node.getLauncher().getNode(1).grpcAddress());
         clients.add(grpc);
-        openStalledStreams(node, grpc, MAX_CALL_COUNT);
+        openStalledStreams(node, grpc, 10);
         await()
             .atMost(TestCluster.TIMEOUT)
             .until(() -> grpc.channel.getState(false) == ConnectivityState.READY);
-        grpc.channel.notifyWhenStateChanged(
-            ConnectivityState.READY, () -> disconnection.complete(true));
+        // The calls of a later connection may all be refused, so that it is closed as idle.
+        if (clients.size() <= 5) {
+          grpc.channel.notifyWhenStateChanged(
+              ConnectivityState.READY, () -> disconnection.complete(true));
+        }
       }
 
       assertThat(disconnection).succeedsWithin(TestCluster.TIMEOUT);

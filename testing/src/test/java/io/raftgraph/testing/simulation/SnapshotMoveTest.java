@@ -4,6 +4,7 @@ import static io.raftgraph.testing.simulation.Scheduler.SECOND_NS;
 import static io.raftgraph.testing.simulation.ScriptedStreams.getKeys;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.MembershipChange;
 import io.raftgraph.protocol.v1.RenewSnapshotRequest;
 import io.raftgraph.protocol.v1.SubscribeRequest;
@@ -47,6 +48,34 @@ class SnapshotMoveTest {
     streams.scheduler.runFor(23 * SECOND_NS);
 
     assertThat(readKeys(bootstrap.getToken())).hasSize(40);
+  }
+
+  @Test
+  void renewedSnapshotExpiresOneLeaseAfterItsLastHolderStopped() {
+    List<Integer> holders = getMembers();
+    RecordingSubscriber bootstrap = drainNodesDuringBootstrap(List.of());
+    bootstrap.disconnect();
+    RenewSnapshotRequest renewal =
+        RenewSnapshotRequest.newBuilder().setToken(bootstrap.getToken()).build();
+    for (int nodeId : holders.subList(0, 2)) {
+      streams.scheduler.runFor(2 * SECOND_NS);
+      streams.cluster.crashNode(streams.cluster.getMachine(nodeId), SECOND_NS / 10);
+      streams.scheduler.runFor(3 * SECOND_NS);
+      streams.requireSuccess(renewal);
+    }
+    Machine survivor = streams.cluster.getMachine(holders.getFirst());
+    streams.cluster.crashNode(streams.cluster.getMachine(holders.getLast()), 600 * SECOND_NS);
+
+    for (int second = 3; second <= 18; second += 3) {
+      streams.scheduler.runFor(3 * SECOND_NS);
+      streams.requireSuccess(renewal);
+    }
+    RecordingSubscriber resumed =
+        new RecordingSubscriber(
+            survivor, SubscribeRequest.newBuilder().setToken(bootstrap.getToken()));
+    streams.scheduler.runFor(2 * SECOND_NS);
+
+    assertThat(resumed.error.getCode()).isEqualTo(ErrorCode.TOKEN_EXPIRED);
   }
 
   private List<String> readKeys(String token) {
