@@ -8,6 +8,6 @@
   That left a group without a leader if all its nodes restarted first. A nonce on disk was at first rejected, because a node that returns
   to a copy of that disk would found its replicas twice. It is safe if they start as founders that are `RECOVERING`: that is also the state of a
   disk that was copied just after the founding, and it elects only unanimously.
-- Test: `ClusterLifecycleIT`; its `nodeThatLosesItsDiskDuringInitStillFoundsItsGroups` is expected to fail.
-- Limits: The empty cluster must be wiped if all nodes of a group lose their disks before they found it, if its placement changes before
-  that, or if no seed of a node has the map. With [one replica](bug-restored-nonce-founds-empty-shard.md), a restart counts as a lost disk.
+- Test: `ClusterLifecycleIT`.
+- Limits: The empty cluster must be wiped if all nodes of a replicated group lose their disks before they found it, if its placement changes before
+  that, or if no seed of a node has the map. [One replica](bug-lone-replica-restarts-during-init.md) has its own rule.

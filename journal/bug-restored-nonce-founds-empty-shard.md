@@ -5,6 +5,6 @@
 - Cause: A [resumed founding](bug-interrupted-init.md) relies on a unanimous election, which a lone voter wins by itself.
 - Fix: With one replica, only the process that made a nonce founds with it. After a restart, the node refuses that `Init`, and joins through a seed as an emptied node.
   A check of the witness was rejected, because a reboot erases it.
-- Cost: With one replica, `admin init` does not end if a node restarts before it has the map, and another accepts that map. Its disk then equals the
-  restored copy, and its peers need not have seen the lost writes. `nodeThatRestartsDuringInitStillFoundsItsGroups` is an expected failure again.
+- Cost: With one replica, `admin init` did not end if a node restarted before it had the map, and another accepted that map. Its disk then equals the
+  restored copy, and its peers need not have seen the lost writes. [A record on the peers](bug-lone-replica-restarts-during-init.md) now distinguishes the two.
 - Test: `ClusterLifecycleIT.loneReplicaThatReturnsToItsPreparedDiskDoesNotStartEmpty`.

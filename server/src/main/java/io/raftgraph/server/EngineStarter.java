@@ -1,5 +1,6 @@
 package io.raftgraph.server;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.netty.channel.EventLoop;
 import io.raftgraph.engine.Engine;
 import io.raftgraph.engine.runtime.Endpoints;
@@ -19,6 +20,7 @@ import io.raftgraph.server.config.HostPort;
 import io.raftgraph.server.config.ServerConfig;
 import io.raftgraph.server.config.ServerSettings;
 import io.raftgraph.server.loop.ServerLoop;
+import io.raftgraph.server.peer.DiscoveryHistory;
 import io.raftgraph.server.peer.PeerSockets;
 import io.raftgraph.storage.file.CorruptFileException;
 import io.raftgraph.storage.file.FileSystem;
@@ -65,9 +67,13 @@ final class EngineStarter {
   private Set<Integer> preparedNodeIds = Set.of();
   private long reservationEndNs = System.nanoTime();
   private volatile @Nullable ClusterMap foundingMap;
+
+  /** The nodes of a new cluster, which are polled like seeds. */
+  private volatile List<HostPort> foundingPeers = List.of();
+
   private volatile boolean isFounder;
   private volatile long clusterId;
-  private boolean isMemberOfSeedCluster;
+  private volatile boolean isMemberOfSeedCluster;
 
   EngineStarter(ServerConfig config, int loopCount, Platform platform) {
     this.config = config;
@@ -107,13 +113,13 @@ final class EngineStarter {
     if (!decision.isDone()) {
       CompletableFuture<?>[] attempts =
           config.settings().get(ServerSettings.SEEDS).stream()
-              .map(seed -> sockets.fetchClusterMap(loop, seed, this::joinIfMember))
+              .map(seed -> querySeed(sockets, loop, seed))
               .toArray(CompletableFuture<?>[]::new);
       CompletableFuture.anyOf(decision, CompletableFuture.allOf(attempts))
           .completeOnTimeout(false, FIRST_SEED_TIMEOUT_SECONDS, TimeUnit.SECONDS)
           .join();
     }
-    return decision.isDone();
+    return decision.isDone() || isMemberOfSeedCluster;
   }
 
   /** Blocks until the node has a cluster, and returns its engine. */
@@ -127,6 +133,9 @@ final class EngineStarter {
       pollSeeds(sockets, loop, () -> !decision.isDone());
     }
     Engine engine = decision.join().get();
+    if (foundingMap != null && foundingMap.getInitNoncesList().contains(initNonce)) {
+      sockets.getDiscoveryHistory().markComplete();
+    }
     FileSystem fileSystem = platform.getFileSystem();
     if (fileSystem.exists(NONCE_FILE)) {
       fileSystem.delete(NONCE_FILE);
@@ -143,7 +152,8 @@ final class EngineStarter {
         loop.scheduleWithFixedDelay(
             () -> {
               if (isNeeded.getAsBoolean()) {
-                seeds.forEach(seed -> sockets.fetchClusterMap(loop, seed, this::joinIfMember));
+                seeds.forEach(seed -> querySeed(sockets, loop, seed));
+                foundingPeers.forEach(peer -> querySeed(sockets, loop, peer));
               } else {
                 ended.complete(true);
               }
@@ -164,7 +174,16 @@ final class EngineStarter {
     serving.complete(true);
   }
 
-  private synchronized void joinIfMember(ClusterMap map) {
+  @CanIgnoreReturnValue
+  private CompletableFuture<Boolean> querySeed(PeerSockets sockets, EventLoop loop, HostPort seed) {
+    return sockets.querySeed(
+        loop,
+        seed,
+        (map, isFirstProcess) -> joinIfMember(map, isFirstProcess, sockets.getDiscoveryHistory()));
+  }
+
+  private synchronized void joinIfMember(
+      ClusterMap map, boolean isFirstProcess, DiscoveryHistory history) {
     boolean isMember =
         map.getNodesList().stream().anyMatch(node -> node.getId() == config.getNodeId());
     isMemberOfSeedCluster |= isMember;
@@ -172,6 +191,11 @@ final class EngineStarter {
         map.getInitNoncesList().stream().filter(nonce -> canFoundCluster(map, nonce)).findAny();
     if (isMember && ownNonce.isPresent()) {
       foundCluster(map, ownNonce.get(), isOlderThanCluster(map, ownNonce.get()));
+    } else if (isFirstProcess && mustFetchMap(map)) {
+      foundingPeers = listPeerAddresses(map);
+      if (history.isConfirmedByAll(map, config.getNodeId())) {
+        selectCluster(map, () -> Engine.resumeCreation(nodeConfig, platform, map));
+      }
     } else if (isMember && System.nanoTime() - joinAllowedAtNs >= 0) {
       selectCluster(map, () -> Engine.join(nodeConfig, platform, map));
     }
@@ -222,7 +246,13 @@ final class EngineStarter {
               + config.getNodeId()
               + " is not in cluster_map, or since PrepareInit has lost its data directory or, with replica_count 1, restarted");
     }
-    foundCluster(request.getClusterMap(), request.getNonce(), true);
+    if (mustFetchMap(request.getClusterMap())) {
+      LOG.info(
+          "received Init; waiting for the map from the peer.advertised_address of another node");
+      foundingPeers = listPeerAddresses(request.getClusterMap());
+    } else {
+      foundCluster(request.getClusterMap(), request.getNonce(), true);
+    }
     serving.thenRunAsync(
         () -> context.respond(InitResponse.getDefaultInstance()),
         ServerLoop.getCurrent().getIoLoop());
@@ -230,10 +260,29 @@ final class EngineStarter {
 
   /**
    * After a restart, the disk may be a copy from before saved writes. Only another replica can then
-   * refuse an empty log, so a lone replica is founded only by the process that made {@code nonce}.
+   * refuse an empty log, so {@code nonce} founds a lone replica only in the process that made it.
    */
   private boolean canFoundCluster(ClusterMap map, long nonce) {
     return nonce == initNonce || (earlierNonces.contains(nonce) && map.getReplicaCount() > 1);
+  }
+
+  /**
+   * Returns whether this node founds its replicas only with a map from a peer, so that {@link
+   * DiscoveryHistory} can prove to a later process that it has not. The lowest node has the map
+   * first.
+   */
+  private boolean mustFetchMap(ClusterMap map) {
+    return map.getReplicaCount() == 1
+        && map.getInitNoncesCount() > 0
+        && map.getNodesList().contains(config.createNodeInfo())
+        && map.getNodesList().stream().anyMatch(node -> node.getId() < config.getNodeId());
+  }
+
+  private List<HostPort> listPeerAddresses(ClusterMap map) {
+    return map.getNodesList().stream()
+        .filter(node -> node.getId() != config.getNodeId())
+        .map(node -> HostPort.parse(node.getPeerAddress()))
+        .toList();
   }
 
   private void foundCluster(ClusterMap map, long nonce, boolean isNewCluster) {

@@ -7,6 +7,8 @@ import io.raftgraph.protocol.wire.WireWriter;
 /**
  * The first frame of a connection between nodes, sent by the dialing side.
  *
+ * @param clusterId for {@link Purpose#DISCOVERY}, the sender's process id in {@link
+ *     DiscoveryHistory}
  * @param senderAddress lets a receiver whose cluster map lacks the sender dial it too
  */
 public record PeerHello(

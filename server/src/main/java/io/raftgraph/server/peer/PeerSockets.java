@@ -45,6 +45,7 @@ public final class PeerSockets {
   private final ServerConfig config;
   private final Authenticator authenticator;
 
+  private final DiscoveryHistory discoveryHistory = new DiscoveryHistory();
   private final LongAdder sentFrames = new LongAdder();
   private final LongAdder droppedFrames = new LongAdder();
   private final @Nullable TlsContexts tls;
@@ -76,30 +77,58 @@ public final class PeerSockets {
   @CanIgnoreReturnValue
   public CompletableFuture<Boolean> fetchClusterMap(
       EventLoop loop, HostPort seed, Consumer<ClusterMap> onMap) {
+    return querySeed(loop, seed, (map, _) -> onMap.accept(map));
+  }
+
+  /**
+   * Like {@link #fetchClusterMap}. {@code onReply} also learns whether the seed's {@link
+   * DiscoveryHistory} confirms this process as the first of its node.
+   */
+  @CanIgnoreReturnValue
+  public CompletableFuture<Boolean> querySeed(
+      EventLoop loop, HostPort seed, BiConsumer<ClusterMap, Boolean> onReply) {
     CompletableFuture<Boolean> ended = new CompletableFuture<>();
     dial(
         loop,
         seed,
-        createHello(PeerHello.Purpose.DISCOVERY, 0, Topology.NO_NODE, 0),
+        createHello(
+            PeerHello.Purpose.DISCOVERY, discoveryHistory.getProcessId(), Topology.NO_NODE, 0),
         (channel, reply) -> {
           channel.close();
           ClusterMap map = reply.readMessage(ClusterMap.parser());
+          int seedNodeId = reply.readVarint32();
+          boolean isFirstProcess = reply.readBoolean();
+          if (isFirstProcess) {
+            discoveryHistory.recordConfirmation(seedNodeId, map.getClusterId());
+          }
           List<String> adminDigests = new ArrayList<>();
           while (reply.hasRemaining()) {
             adminDigests.add(reply.readString());
           }
           authenticator.updateSeedAdminDigests(adminDigests);
-          onMap.accept(map);
+          onReply.accept(map, isFirstProcess);
         },
         () -> ended.complete(true));
     return ended;
   }
 
   /** Returns a seed's reply to {@link #fetchClusterMap}. */
-  byte[] encodeDiscoveryReply(ClusterMap map) {
-    WireWriter reply = new WireWriter().writeMessage(map);
+  byte[] encodeDiscoveryReply(ClusterMap map, PeerHello request) {
+    boolean isFirstProcess =
+        map.getVersion() == 1
+            && map.getNodesList().stream().anyMatch(node -> node.getId() == request.senderNode())
+            && discoveryHistory.recordRequest(request.senderNode(), request.clusterId());
+    WireWriter reply =
+        new WireWriter()
+            .writeMessage(map)
+            .writeVarint(config.getNodeId())
+            .writeBoolean(isFirstProcess);
     authenticator.listAdminDigests().forEach(reply::writeString);
     return reply.toByteArray();
+  }
+
+  public DiscoveryHistory getDiscoveryHistory() {
+    return discoveryHistory;
   }
 
   /** Returns the number of frames with messages that this node has written. */

@@ -136,7 +136,7 @@ public final class PeerTransport {
     if (!hello.clusterName().equals(sockets.getConfig().getClusterName())) {
       refuseConnection(channel, "it has a different cluster.name");
     } else if (hello.purpose() == PeerHello.Purpose.DISCOVERY) {
-      FrameCodec.writeFrame(channel, sockets.encodeDiscoveryReply(clusterMap));
+      FrameCodec.writeFrame(channel, sockets.encodeDiscoveryReply(clusterMap, hello));
     } else if (hello.clusterId() != clusterMap.getClusterId()) {
       refuseConnection(channel, "its data directory belongs to another cluster of the same name");
     } else if (hello.receiverNode() != nodeId || hello.senderNode() == nodeId) {
@@ -153,6 +153,7 @@ public final class PeerTransport {
           "its certificate does not name the host in %s, the peer address of node %d"
               .formatted(findPeerAddress(hello), hello.senderNode()));
     } else {
+      sockets.getDiscoveryHistory().recordConnection(hello.senderNode());
       connectPeer(hello.senderNode(), HostPort.parse(hello.senderAddress()))
           .getLink(hello.loopIndex() % loops.size(), hello.purpose() == PeerHello.Purpose.BULK)
           .acceptChannel(channel);

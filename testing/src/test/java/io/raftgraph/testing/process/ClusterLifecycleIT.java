@@ -123,7 +123,6 @@ class ClusterLifecycleIT {
   }
 
   @Test
-  @ExpectedFailure("with one replica, a node that restarts during admin init founds no group")
   void nodeThatRestartsDuringInitStillFoundsItsGroups() {
     try (TestCluster cluster = TestCluster.start(directory, options -> options.setNodeCount(2))) {
       LocalCluster launcher = cluster.getLauncher();
@@ -138,7 +137,6 @@ class ClusterLifecycleIT {
   }
 
   @Test
-  @ExpectedFailure("admin init does not end if all nodes of a shard lose their disks during it")
   void nodeThatLosesItsDiskDuringInitStillFoundsItsGroups() {
     try (TestCluster cluster = TestCluster.start(directory, options -> options.setNodeCount(2))) {
       LocalCluster launcher = cluster.getLauncher();
@@ -150,6 +148,62 @@ class ClusterLifecycleIT {
       cluster.startNodes(2);
 
       assertThat(waitForLeaders(cluster)).as("every shard has a leader").isTrue();
+    }
+  }
+
+  @Test
+  @ExpectedFailure("with one replica, admin init does not end if two nodes restart during it")
+  void nodeFoundsItsGroupsIfAllNodesRestartDuringInit() {
+    try (TestCluster cluster = TestCluster.start(directory, options -> options.setNodeCount(2))) {
+      LocalCluster launcher = cluster.getLauncher();
+      List<InitRequest> requests = prepareInit(launcher, 1);
+      cluster.killNodes(2);
+
+      sendInit(launcher, 1, requests);
+      restartNodes(launcher);
+
+      assertThat(waitForLeaders(cluster)).as("every shard has a leader").isTrue();
+    }
+  }
+
+  @Test
+  void emptiedNodeFoundsNoGroupIfAnyNodeMayHaveSentItTheMap() {
+    try (TestCluster cluster = TestCluster.start(directory, options -> options.setNodeCount(3))) {
+      LocalCluster launcher = cluster.getLauncher();
+      List<InitRequest> requests = prepareInit(launcher, 1);
+      // Node 3 never meets the process of node 2 that founds the groups.
+      cluster.pauseNode(3);
+      sendInit(launcher, 1, requests);
+      sendInit(launcher, 2, requests);
+      cluster.killNodes(2);
+      deleteDisk(launcher, 2);
+      cluster.resumeNode(3);
+      sendInit(launcher, 3, requests);
+      cluster.killNodes(1);
+      launcher.launchNodes(List.of(2));
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .ignoreExceptions()
+          .until(() -> cluster.sendGet(2, "/health/live").statusCode() == 200);
+
+      cluster.startNodes(1);
+
+      assertThatNodeLeadsNoShard(cluster, 2);
+    }
+  }
+
+  @Test
+  void emptiedLowestNodeFoundsNoGroup() {
+    try (TestCluster cluster = TestCluster.start(directory, options -> options.setNodeCount(2))) {
+      LocalCluster launcher = cluster.getLauncher();
+      sendInit(launcher, 1, prepareInit(launcher, 1));
+      launcher.awaitComplete();
+      cluster.killNodes(1);
+      deleteDisk(launcher, 1);
+
+      cluster.startNodes(1);
+
+      assertThatNodeLeadsNoShard(cluster, 1);
     }
   }
 
@@ -178,9 +232,7 @@ class ClusterLifecycleIT {
       sendInit(launcher, 1, requests);
       launcher.awaitComplete();
       cluster.killNodes(2);
-      // As after a reboot, no witness shows the loss.
-      Directories.deleteTree(NodeDirectories.getDefaultWitnessDirectory(dataDirectory));
-      Directories.deleteTree(dataDirectory);
+      deleteDisk(launcher, 2);
       Files.write(Files.createDirectories(dataDirectory).resolve("init.nonce"), nonceFile);
 
       cluster.startNodes(2);
@@ -280,6 +332,28 @@ class ClusterLifecycleIT {
         () ->
             cluster.getClient().getStatus().getShardsList().stream()
                 .allMatch(shard -> shard.getLeader() != 0));
+  }
+
+  private static void assertThatNodeLeadsNoShard(TestCluster cluster, int nodeId) {
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .ignoreExceptions()
+        .until(() -> cluster.sendGet(nodeId, "/v1/status").statusCode() == 200);
+    assertThat(
+            Polling.waitUntil(
+                Duration.ofSeconds(3),
+                () ->
+                    cluster.getClient().getStatus().getShardsList().stream()
+                        .anyMatch(shard -> shard.getLeader() == nodeId)))
+        .as("node %d leads a shard", nodeId)
+        .isFalse();
+  }
+
+  /** Also deletes the witness, as a reboot does. */
+  private static void deleteDisk(LocalCluster launcher, int nodeId) {
+    Path dataDirectory = Path.of(launcher.getNode(nodeId).dataDirectory());
+    Directories.deleteTree(NodeDirectories.getDefaultWitnessDirectory(dataDirectory));
+    Directories.deleteTree(dataDirectory);
   }
 
   private static void restartNodes(LocalCluster launcher) {
