@@ -23,6 +23,7 @@ final class BatchDispatcher {
   private final int shard;
   private final boolean filtered;
   private final ChangeHandler handler;
+  private final @Nullable ResetHandler resetHandler;
   private final WireReader changeReader = new WireReader();
 
   /** The token of the last batch that was handled completely; null before the first. */
@@ -41,10 +42,16 @@ final class BatchDispatcher {
   private final List<Integer> preferredNodes = new ArrayList<>();
   private ErrorDetail lastError = ErrorDetail.getDefaultInstance();
 
-  BatchDispatcher(int shard, boolean filtered, ChangeHandler handler, @Nullable String token) {
+  BatchDispatcher(
+      int shard,
+      boolean filtered,
+      ChangeHandler handler,
+      @Nullable ResetHandler resetHandler,
+      @Nullable String token) {
     this.shard = shard;
     this.filtered = filtered;
     this.handler = handler;
+    this.resetHandler = resetHandler;
     this.batchToken = token;
     this.sequence = token == null ? 0 : ResumeToken.decode(token).sequence();
   }
@@ -168,7 +175,12 @@ final class BatchDispatcher {
 
   private void dispatchToken(String token) throws Exception {
     switch (lastType) {
-      case SNAPSHOT_BEGIN -> handler.onSnapshotBegin(shard, token);
+      case SNAPSHOT_BEGIN -> {
+        if (resetHandler != null) {
+          resetHandler.discardShard(shard);
+        }
+        handler.onSnapshotBegin(shard, token);
+      }
       case SNAPSHOT_END -> handler.onSnapshotEnd(shard, token);
       case END -> handler.onEnd(shard, token);
       default -> {}

@@ -29,6 +29,7 @@ public interface ChangeHandler {
     return OutputFlusher.NO_OUTPUT;
   }
 
+  /** Precedes the rows of a snapshot, which replace all state derived from {@code shard}. */
   default void onSnapshotBegin(int shard, String token) throws Exception {}
 
   /** Must be overridden by a handler that starts or recovers from a snapshot. */

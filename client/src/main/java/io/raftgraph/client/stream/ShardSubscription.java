@@ -73,7 +73,11 @@ final class ShardSubscription {
     this.snapshotLease = new SnapshotLease(context);
     this.dispatcher =
         new BatchDispatcher(
-            shard, context.options().isFiltered(), context.options().handler(), token);
+            shard,
+            context.options().isFiltered(),
+            context.options().handler(),
+            context.options().resetHandler(),
+            token);
   }
 
   /** Completes when the first batch, which fixes the start position, has been handled. */
@@ -182,7 +186,13 @@ final class ShardSubscription {
         },
         () -> {
           int mergedCount = merge.finishMerge();
-          continueAfterHandler(() -> finishBatch(length + removeQueuedBatches(mergedCount)));
+          isHandlerRunning = false;
+          handledToken = dispatcher.getBatchToken();
+          if (isStopped) {
+            stop();
+          } else {
+            finishBatch(length + removeQueuedBatches(mergedCount));
+          }
         });
   }
 
@@ -299,15 +309,16 @@ final class ShardSubscription {
   /** Must not be called while the handler is running. */
   private void handleError(RaftGraphException error) {
     leaveCall();
-    ResetHandler resetHandler = context.options().resetHandler();
     if (Errors.isTransient(error.getCode())) {
       retryAfter(error);
     } else if (error.getCode() == ErrorCode.FENCED) {
       fence();
-    } else if (error.getCode() == ErrorCode.TOKEN_EXPIRED && resetHandler != null) {
+    } else if (error.getCode() == ErrorCode.TOKEN_EXPIRED
+        && context.options().resetHandler() != null) {
       dispatcher.clearPosition();
       start = StartPosition.snapshot();
-      runHandler(() -> resetHandler.discardShard(shard), this::connect);
+      handledToken = null;
+      connect();
     } else {
       context.onFailure().accept(error);
     }
@@ -342,21 +353,6 @@ final class ShardSubscription {
     }
     if (failureCount > 1) {
       context.client().refreshTopology();
-    }
-  }
-
-  private void runHandler(ConsumerContext.HandlerTask task, Runnable continuation) {
-    isHandlerRunning = true;
-    context.runHandler(task, () -> continueAfterHandler(continuation));
-  }
-
-  private void continueAfterHandler(Runnable continuation) {
-    isHandlerRunning = false;
-    handledToken = dispatcher.getBatchToken();
-    if (isStopped) {
-      stop();
-    } else {
-      continuation.run();
     }
   }
 }

@@ -30,6 +30,7 @@ class BatchDispatcherTest {
               tokens.add(token);
             }
           },
+          null,
           START.encode());
 
   @Test
@@ -98,7 +99,7 @@ class BatchDispatcherTest {
   private void dispatchBatch(boolean filtered, long lastSequence, long... sequences)
       throws Exception {
     byte[] encoded = createBatch(lastSequence, sequences).build().toByteArray();
-    new BatchDispatcher(0, filtered, events::add, START.encode())
+    new BatchDispatcher(0, filtered, events::add, null, START.encode())
         .dispatchBatches(encoded, 0, encoded.length, () -> null);
   }
 

@@ -103,6 +103,28 @@ class ConsumerGroupIT {
   }
 
   @Test
+  void resetToASnapshotDiscardsEachShardBeforeItsRows() throws InterruptedException {
+    writeVertices(cluster, "discard", 0, 20);
+    createMember("discard").setFollow(false).start(new RecordingHandler()).awaitCompletion();
+    cluster.runCommand("group", "reset", "discard", "--from=snapshot").requireSuccess();
+    RecordingHandler handler = new RecordingHandler();
+    Queue<Integer> discardedShards = new ConcurrentLinkedQueue<>();
+
+    createMember("discard")
+        .setFollow(false)
+        .setResetHandler(
+            shard -> {
+              assertThat(handler.tokens).doesNotContainKey(shard);
+              discardedShards.add(shard);
+            })
+        .start(handler)
+        .awaitCompletion();
+
+    assertThat(discardedShards).hasSize(SHARD_COUNT).doesNotHaveDuplicates();
+    assertThat(handler.rows).hasSize(20);
+  }
+
+  @Test
   void changesOfAFailedFlushAreDeliveredAgain() throws InterruptedException {
     List<String> keys = writeVertices(cluster, "flush", 0, 20);
     AtomicBoolean hasOutput = new AtomicBoolean();
