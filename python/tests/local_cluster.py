@@ -53,11 +53,11 @@ class LocalCluster:
 
 
 @contextmanager
-def run_cluster(directory, *options, base_port=None):
+def run_cluster(directory, *options, base_port=None, shard_count=SHARD_COUNT):
     cluster = LocalCluster(directory, base_port or _find_base_port())
     try:
         cluster.start_nodes(
-            f"--shards={SHARD_COUNT}",
+            f"--shards={shard_count}",
             f"--base-port={cluster.base_port}",
             "--set=node.event_loops=1",
             *(f"--jvm-option={option}" for option in _JVM_OPTIONS),

@@ -24,3 +24,21 @@ def test_snapshot_lasts_until_its_buffered_rows_are_handled(tmp_path):
                 next(consumer)
             with pytest.raises(RaftGraphError, match="TOKEN_EXPIRED"):
                 list(client.start_consumer(**options))
+
+
+def test_member_acknowledges_the_heartbeats_of_a_resumed_snapshot(tmp_path):
+    with (
+        run_cluster(
+            tmp_path, "--nodes=1", "--set=stream.history.rate=50KiB", shard_count=1
+        ) as cluster,
+        Client(cluster.get_addresses(), timeout_ms=TIMEOUT_MS) as client,
+    ):
+        for start_index in range(0, 50_000, 5000):
+            write_vertices(client, "account", range(start_index, start_index + 5000))
+        for first_type in "SNAPSHOT_BEGIN", "HEARTBEAT":
+            with client.start_consumer(group="shops", start="SNAPSHOT", labels=["shop"]) as member:
+                first = next(member)
+                last = next(batch for batch in member if batch.token != first.token)
+                member.mark_handled()
+            assert (first.type, last.type) == (first_type, "HEARTBEAT")
+            assert client.describe_group(group="shops")["shards"][0]["token"] == last.token

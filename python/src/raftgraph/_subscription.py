@@ -271,7 +271,8 @@ class Subscription:
         is_idle = (
             batch_type in (StreamBatch.HEARTBEAT, StreamBatch.END) and not self._is_in_snapshot
         )
-        if not is_idle or sequence != self._handled_sequence:
+        # A resumed snapshot can start with heartbeats, which advance only its cursor.
+        if not is_idle or lease_ms or sequence != self._handled_sequence:
             self.advance_count += 1
         self._handled_sequence = sequence
         self.handled_token = token
