@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,19 +49,22 @@ final class GroupCoordinator {
   private static final int HEARTBEATS_PER_SESSION = 10;
   private static final int REBALANCE_HEARTBEAT_INTERVAL_MS = 100;
 
+  /** A new leader starts all sessions anew. */
+  private record Session(long startNs, long lastCallNs) {}
+
   private final EngineLoop loop;
   private final Duration sessionTimeout;
 
-  /** The time of each member's last call, by group and member. */
-  private final Map<String, Map<String, Long>> lastCallTimesNs = new TreeMap<>();
+  /** By group and member. */
+  private final Map<String, Map<String, Session>> sessionsByGroup = new TreeMap<>();
 
   /** When a stalled member may join again, by group and member. A new leader forgets this. */
   private final Map<List<String>, Long> rejoinTimesNs = new HashMap<>();
 
-  /** The term in which {@code lastCallTimesNs} was loaded. */
+  /** The term in which {@code sessionsByGroup} was loaded. */
   private long sessionTerm;
 
-  /** The version of the {@link OverrideRecord} whose groups {@code lastCallTimesNs} includes. */
+  /** The version of the {@link OverrideRecord} whose groups {@code sessionsByGroup} includes. */
   private long sessionOverrideVersion;
 
   private GroupCoordinator(EngineLoop loop) {
@@ -157,13 +161,31 @@ final class GroupCoordinator {
     if (state.getGeneration() != previousGeneration) {
       saveGroup(replica, request.getGroup(), state);
     }
-    getSessions(replica)
-        .computeIfAbsent(request.getGroup(), _ -> new TreeMap<>())
-        .put(request.getMemberId(), loop.getNowNs());
+    Map<String, Session> sessions =
+        getSessions(replica).computeIfAbsent(request.getGroup(), _ -> new TreeMap<>());
+    long nowNs = loop.getNowNs();
+    sessions.merge(
+        request.getMemberId(),
+        new Session(nowNs, nowNs),
+        (previous, _) -> new Session(previous.startNs(), nowNs));
+    boolean isRebalancing =
+        state.isRebalancing() || hasSilentOwner(state, sessions, request.getMemberId());
     clearSilence(replica, request.getGroup(), request.getMemberId());
     reply.writeBoolean(true);
-    reply.writeRaw(
-        createJoinResponse(state, request.getMemberId(), state.isRebalancing()).toByteArray());
+    reply.writeRaw(createJoinResponse(state, request.getMemberId(), isRebalancing).toByteArray());
+  }
+
+  /**
+   * Returns whether another owner has made no call since the session of {@code member} started. It
+   * may have crashed before that, so {@code member} may still get its shards.
+   */
+  private boolean hasSilentOwner(GroupState state, Map<String, Session> sessions, String member) {
+    long startNs = requireNonNull(sessions.get(member)).startNs();
+    return IntStream.range(0, loop.getTopology().getShardCount())
+        .mapToObj(state::getOwner)
+        .filter(owner -> !owner.equals(member))
+        .map(sessions::get)
+        .anyMatch(session -> session != null && session.lastCallNs() <= startNs);
   }
 
   private JoinGroupResponse createJoinResponse(
@@ -282,7 +304,7 @@ final class GroupCoordinator {
   /** Removals go first, so that logging silences cannot use up {@code MAX_EXPIRY_BYTES} forever. */
   private void removeSilentMembers(Replica replica) {
     long maxEntryBytes = replica.getEvaluator().getOpenEntryBytes() + MAX_EXPIRY_BYTES;
-    Map<String, Map<String, Long>> sessions = getSessions(replica);
+    Map<String, Map<String, Session>> sessions = getSessions(replica);
     for (String group : sessions.keySet()) {
       if (replica.getEvaluator().getOpenEntryBytes() < maxEntryBytes) {
         removeMembers(
@@ -310,9 +332,9 @@ final class GroupCoordinator {
     Map<String, Long> silencesNs = new TreeMap<>();
     requireNonNull(getSessions(replica).get(group))
         .forEach(
-            (member, callTimeNs) -> {
-              if (loop.getNowNs() - callTimeNs > limitNs) {
-                silencesNs.put(member, loop.getNowNs() - callTimeNs);
+            (member, session) -> {
+              if (loop.getNowNs() - session.lastCallNs() > limitNs) {
+                silencesNs.put(member, loop.getNowNs() - session.lastCallNs());
               }
             });
     return silencesNs;
@@ -336,10 +358,10 @@ final class GroupCoordinator {
   /**
    * Every modification of a group calls this in the same step, so the first call sees all groups.
    */
-  private Map<String, Map<String, Long>> getSessions(Replica replica) {
+  private Map<String, Map<String, Session>> getSessions(Replica replica) {
     if (sessionTerm != replica.getTerm()) {
       sessionTerm = replica.getTerm();
-      lastCallTimesNs.clear();
+      sessionsByGroup.clear();
       sessionOverrideVersion = -1;
     }
 
@@ -350,15 +372,18 @@ final class GroupCoordinator {
       sessionOverrideVersion = overrideVersion;
       listGroupNames(replica).forEach(group -> addMissingSessions(replica, group));
     }
-    return lastCallTimesNs;
+    return sessionsByGroup;
   }
 
   private void addMissingSessions(Replica replica, String group) {
     GroupState state = findGroup(replica, group);
     if (state != null) {
-      Map<String, Long> members = lastCallTimesNs.computeIfAbsent(group, _ -> new TreeMap<>());
+      Map<String, Session> members = sessionsByGroup.computeIfAbsent(group, _ -> new TreeMap<>());
       for (String member : state.getMembers()) {
-        members.putIfAbsent(member, loop.getNowNs() - getLoggedSilenceNs(replica, group, member));
+        members.putIfAbsent(
+            member,
+            new Session(
+                loop.getNowNs(), loop.getNowNs() - getLoggedSilenceNs(replica, group, member)));
       }
     }
   }

@@ -42,4 +42,31 @@ final class GroupExpiryTest {
           .isEqualTo(generation + 2);
     }
   }
+
+  @Test
+  void memberWithoutShardsSeesRebalancingUntilASilentOwnerExpires() {
+    try (ScriptedStreams streams = new ScriptedStreams(3, Map.of())) {
+      streams.joinGroup("audit", "owner", From.EARLIEST);
+
+      JoinGroupResponse response = streams.joinGroup("audit", "next", From.EARLIEST);
+      for (int second = 0; second < 15 && response.getRebalancing(); second++) {
+        streams.scheduler.runFor(Scheduler.SECOND_NS);
+        response = streams.joinGroup("audit", "next", From.EARLIEST);
+      }
+
+      assertThat(response.getAssignmentsCount()).isOne();
+      assertThat(response.getRebalancing()).isFalse();
+    }
+  }
+
+  @Test
+  void heartbeatOfTheOwnerEndsRebalancingForAMemberWithoutShards() {
+    try (ScriptedStreams streams = new ScriptedStreams(3, Map.of())) {
+      streams.joinGroup("audit", "owner", From.EARLIEST);
+      streams.joinGroup("audit", "next", From.EARLIEST);
+
+      assertThat(streams.joinGroup("audit", "owner", From.EARLIEST).getRebalancing()).isFalse();
+      assertThat(streams.joinGroup("audit", "next", From.EARLIEST).getRebalancing()).isFalse();
+    }
+  }
 }
