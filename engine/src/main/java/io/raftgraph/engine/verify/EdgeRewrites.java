@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Repairs mismatched edges from one source shard to one target shard. A rewritten edge has a new
@@ -55,6 +56,9 @@ final class EdgeRewrites {
 
   /** Releases the lock before a flush that waits for it times out. */
   private static final long CHECK_TIMEOUT_NS = InboundFlush.BACKLOG_TIMEOUT_NS / 2;
+
+  /** Outlasts the delay before {@link HalfEdgeRepair} repeats a page. */
+  private static final long DEFERRAL_NS = 3 * HalfEdgeRepair.POLL_INTERVAL_NS;
 
   private enum TargetState {
     NOT_DELETED,
@@ -134,7 +138,7 @@ final class EdgeRewrites {
     // since the sender's last repair, only a delete_vertex has removed that vertex.
     boolean isIntact = evaluator.getOverrideState().getEpoch() == input.readVarint32();
     List<EdgeHalf> halves = EdgeCalls.decodeHalves(input);
-    Set<Slice> verticesBeingDeleted = listVerticesBeingDeleted(leader);
+    Set<Slice> verticesBeingDeleted = drainDeletions(leader, halves.stream().map(EdgeHalf::target));
     WireWriter states = new WireWriter();
     List<Slice> deferredTargets = new ArrayList<>();
     for (EdgeHalf half : halves) {
@@ -174,7 +178,7 @@ final class EdgeRewrites {
       caller.redirect();
       return;
     }
-    Set<Slice> verticesBeingDeleted = listVerticesBeingDeleted(leader);
+    Set<Slice> verticesBeingDeleted = drainDeletions(leader, halves.stream().map(EdgeHalf::source));
     boolean hasSkippedEdge = false;
     for (EdgeHalf half : halves) {
       TargetState target = TargetState.values()[targetStates.readByte()];
@@ -201,9 +205,23 @@ final class EdgeRewrites {
     }
   }
 
-  private static Set<Slice> listVerticesBeingDeleted(Replica leader) {
-    return leader.getEvaluator().listSystemValues(Deletion.KEY_PREFIX).values().stream()
-        .map(value -> Deletion.decode(value.bytes()).getVertex())
-        .collect(Collectors.toSet());
+  /**
+   * Returns those {@code vertices} that have a running deletion, and defers their new ones, which
+   * could otherwise overlap indefinitely.
+   */
+  private static Set<Slice> drainDeletions(Replica leader, Stream<Slice> vertices) {
+    Evaluator evaluator = leader.getEvaluator();
+    Set<Slice> candidates = vertices.collect(Collectors.toSet());
+    Set<Slice> verticesBeingDeleted =
+        evaluator.listSystemValues(Deletion.KEY_PREFIX).values().stream()
+            .map(value -> Deletion.decode(value.bytes()).getVertex())
+            .filter(candidates::contains)
+            .collect(Collectors.toSet());
+    if (!verticesBeingDeleted.isEmpty()) {
+      leader
+          .getLoop()
+          .schedule(DEFERRAL_NS, evaluator.deferDeletions(List.copyOf(verticesBeingDeleted)));
+    }
+    return verticesBeingDeleted;
   }
 }

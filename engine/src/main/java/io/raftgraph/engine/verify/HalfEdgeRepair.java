@@ -38,7 +38,7 @@ import org.slf4j.LoggerFactory;
 final class HalfEdgeRepair {
   private static final Logger LOG = LoggerFactory.getLogger(HalfEdgeRepair.class);
 
-  private static final long POLL_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
+  static final long POLL_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
   private static final long PAGE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(2);
 
   /** The history of an overridden shard at the start of a pass. */

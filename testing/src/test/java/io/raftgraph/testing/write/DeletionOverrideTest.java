@@ -417,6 +417,45 @@ final class DeletionOverrideTest {
     assertTargetIsErased();
   }
 
+  @Test
+  void overlappingDeletesOfTheSourceDoNotStarveTheRepair() {
+    checkRepairDuringDeletes(SOURCE);
+  }
+
+  @Test
+  void overlappingDeletesOfTheTargetDoNotStarveTheRepair() {
+    checkRepairDuringDeletes(TARGET);
+  }
+
+  /** The deletes select other edges of {@code vertex} than the one whose in half is lost. */
+  private void checkRepairDuringDeletes(VertexId vertex) {
+    isolateSurvivor();
+    putEdge(1, 1);
+    DeleteEdges.Builder selector =
+        DeleteEdges.newBuilder()
+            .setVertex(vertex)
+            .setDirection(DeleteEdges.Direction.OUT)
+            .addLabels("viewed");
+    VertexId neighbor = findVertex("account", 2);
+    overrideShard(TARGET_SHARD);
+    IntStream.rangeClosed(1, BlockingCluster.NODE_COUNT)
+        .forEach(nodeId -> cluster.setNetworkDelay(nodeId, Duration.ofMillis(5)));
+    ShardState target = cluster.getReplica(SURVIVOR_ID, TARGET_SHARD).getState();
+    for (int index = 0;
+        index < 2000 && target.getGraph().getEdgeCount(EdgeDirection.IN) == 0;
+        index++) {
+      for (Mutation mutation :
+          List.of(
+              Mutations.putEdge(vertex, "viewed", neighbor, "v" + index, Map.of()),
+              Mutation.newBuilder().setDeleteEdges(selector).build())) {
+        var _ = cluster.send(SURVIVOR_ID, Mutations.createRequest(mutation));
+      }
+      cluster.runFor(Duration.ofMillis(10));
+    }
+
+    assertThat(target.getGraph().getEdgeCount(EdgeDirection.IN)).isOne();
+  }
+
   private void putEdges(List<VertexId> targets, int amount) {
     WriteRequest.Builder request = WriteRequest.newBuilder();
     targets.forEach(
