@@ -28,6 +28,7 @@ public final class ControlPlane {
     }
     EngineLoop controlLoop = node.getControlLoop();
     sync = new MetadataSync(controlLoop, image, replicas.get(controlLoop), storesByLoop);
+    sync.monitorStores(() -> node.broadcast(loop -> logBarriers(replicas.get(loop).getAll())));
     announcer = new VersionAnnouncer(controlLoop, sync);
     replicas.get(controlLoop).addListener(announcer);
     MetadataRecovery.install(replicas.get(controlLoop), getStore(controlLoop));
@@ -58,5 +59,15 @@ public final class ControlPlane {
   /** Returns the announcer, which the control loop owns. */
   public VersionAnnouncer getAnnouncer() {
     return announcer;
+  }
+
+  /**
+   * A leader that cannot store the map executes no move. It transfers its leadership if its disk
+   * lags behind a committed entry, which an idle shard lacks.
+   */
+  private static void logBarriers(List<Replica> replicas) {
+    replicas.stream()
+        .filter(Replica::isWritable)
+        .forEach(leader -> leader.getEvaluator().openEntry());
   }
 }

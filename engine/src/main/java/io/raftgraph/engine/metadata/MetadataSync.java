@@ -38,6 +38,8 @@ final class MetadataSync {
   private static final MessageType FETCH = new MessageType(30);
   private static final MessageType CACHED_VERSION = new MessageType(34);
   private static final long FETCH_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
+  private static final long STORE_CHECK_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
+  private static final int STALLED_STORE_CHECK_COUNT = 3;
   static final int EPOCH_SHIFT = 48;
 
   private final EngineLoop loop;
@@ -51,6 +53,8 @@ final class MetadataSync {
   private long announcedVersion;
   private int announcingNode;
   private boolean isUpdating;
+  private boolean isStoring;
+  private int storeCheckCount;
 
   MetadataSync(
       EngineLoop loop, MetadataImage image, Replicas replicas, List<MetadataStore> storesByLoop) {
@@ -70,6 +74,17 @@ final class MetadataSync {
   static long getVersion(Replica replica) {
     return ((long) HistoryEpochs.getEpoch(replica.getAppliedState().getTerm()) << EPOCH_SHIFT)
         | replica.getAppliedIndex();
+  }
+
+  /** Runs {@code onStall} once for each image that the disk has not stored within seconds. */
+  void monitorStores(Runnable onStall) {
+    loop.scheduleRepeating(
+        STORE_CHECK_INTERVAL_NS,
+        () -> {
+          if (isStoring && ++storeCheckCount == STALLED_STORE_CHECK_COUNT) {
+            onStall.run();
+          }
+        });
   }
 
   /** Returns false while the cache is older than {@code version} and not waiting for a merge. */
@@ -198,6 +213,8 @@ final class MetadataSync {
   }
 
   private void storeImage(MetadataImage newImage) {
+    isStoring = true;
+    storeCheckCount = 0;
     // Stored before it is used: a restart with an older map would delete a replica that moved here.
     loop.runInBackground(
         Platform.Pool.IO,
@@ -206,6 +223,7 @@ final class MetadataSync {
             newImage),
         this::publish,
         failure -> {
+          isStoring = false;
           LOG.warn("Cannot store the metadata cache: {}", failure.getMessage());
           if (assignsNewReplica(newImage.clusterMap())) {
             isUpdating = false;
@@ -229,6 +247,7 @@ final class MetadataSync {
   }
 
   private void publish(MetadataImage newImage) {
+    isStoring = false;
     image = newImage;
     loop.getNode().broadcast(target -> storesByLoop.get(target.getIndex()).update(newImage));
     isUpdating = false;

@@ -69,6 +69,7 @@ public final class NodeReplicas implements StorageHost, AutoCloseable {
       SystemValueCalls.install(loop, replicas);
     }
     new WitnessCheck(node, storage, replicasByLoop).install();
+    WalStallMonitor.install(node, storage.getWal());
   }
 
   public Replicas get(EngineLoop loop) {

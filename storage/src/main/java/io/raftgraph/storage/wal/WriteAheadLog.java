@@ -57,6 +57,8 @@ public final class WriteAheadLog implements AutoCloseable {
   private volatile boolean stalled;
   private volatile boolean stopped;
   private volatile long witnessGeneration;
+  private volatile long pendingWriteId;
+  private long writeCount;
 
   /** The witness generation that was set before the last written frame took its records. */
   private long frameGeneration;
@@ -148,6 +150,7 @@ public final class WriteAheadLog implements AutoCloseable {
     if ((batch.isEmpty() && !isPurge && generation == frameGeneration) || stopped) {
       return false;
     }
+    pendingWriteId = ++writeCount;
     try {
       writtenBytes.addAndGet(writer.write(batch, isPurge));
       batch.clear();
@@ -163,6 +166,7 @@ public final class WriteAheadLog implements AutoCloseable {
         LOG.error("The disk is full; the WAL waits for free space");
       }
       stalled = true;
+      pendingWriteId = 0;
     } catch (UncheckedIOException e) {
       fail(e);
     }
@@ -181,6 +185,7 @@ public final class WriteAheadLog implements AutoCloseable {
       fail(e);
       return;
     }
+    pendingWriteId = 0;
     lastSubmissions.forEach(
         (appender, submission) -> appender.reportDurable(submission.position()));
     lastSubmissions.clear();
@@ -203,6 +208,11 @@ public final class WriteAheadLog implements AutoCloseable {
   /** Returns whether the last write found the disk full. Waking the WAL thread retries it. */
   public boolean isStalled() {
     return stalled;
+  }
+
+  /** Returns a unique id of the frame that is being written or synced, or 0. Any thread. */
+  public long getPendingWriteId() {
+    return pendingWriteId;
   }
 
   /** Deletes the witness and stops the node, because the disk may have lost data. Any thread. */
