@@ -6,6 +6,7 @@ import io.raftgraph.engine.runtime.Caller;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.PeerHealth;
+import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.shard.Waiter;
@@ -29,7 +30,10 @@ import java.util.function.Consumer;
 final class MembershipController {
   static final MessageType CHANGE = new MessageType(40);
 
-  /** Holds the shard, the version of its placement, and whether the move is to be undone. */
+  /**
+   * Holds the shard, the version of its placement, and the node that has left the shard, or {@link
+   * Topology#NO_NODE} if the move is to be undone.
+   */
   static final MessageType MOVE_COMPLETED = new MessageType(41);
 
   /**
@@ -60,7 +64,7 @@ final class MembershipController {
         .register(
             MOVE_COMPLETED,
             (_, _, _, body) ->
-                completeMove(body.readVarint32(), body.readVarint(), body.readBoolean()));
+                completeMove(body.readVarint32(), body.readVarint(), body.readVarint32()));
     loop.scheduleRepeating(PLAN_INTERVAL_NS, () -> editIfLeading(this::planMoves));
   }
 
@@ -98,19 +102,22 @@ final class MembershipController {
             caller::redirect));
   }
 
-  private void completeMove(int shard, long placementVersion, boolean isAbandoned) {
+  private void completeMove(int shard, long placementVersion, int removedNode) {
     editIfLeading(
         map -> {
           ShardPlacement placement = map.getPlacements().get(shard);
           if (placement.getVersion() != placementVersion) {
             return;
           }
-          if (isAbandoned) {
+          if (removedNode == Topology.NO_NODE) {
             map.undoMove(shard);
           } else {
             map.setPlacement(
                 shard,
-                ShardPlacement.newBuilder().addAllNodes(MapEditor.getTargetNodes(placement)));
+                ShardPlacement.newBuilder()
+                    .addAllNodes(
+                        MapEditor.getTargetNodes(
+                            placement.toBuilder().setLeavingNode(removedNode).build())));
             loop.getMeterRegistry().counter("raftgraph.replica.moves").increment();
             planMoves(map);
           }

@@ -82,13 +82,36 @@ final class MoveExecutor implements ReplicaListener {
               PLACEMENT_KEY, new WireWriter().writeVarint(placement.getVersion()).toByteArray());
     }
     if (hasDrainingLearner(replica, placement)) {
-      reportMove(replica, placement, true);
+      reportMove(replica, placement, Topology.NO_NODE);
     } else if (!isSatisfied(replica.getRaft().configuration(), placement)
-        && placement.getVersion() == readVersion(replica.getState().getSystemValue(PLACEMENT_KEY))
-        && reconcileMembers(replica, placement)
-        && placement.getJoiningNode() != Topology.NO_NODE) {
-      reportMove(replica, placement, false);
+        && placement.getVersion()
+            == readVersion(replica.getState().getSystemValue(PLACEMENT_KEY))) {
+      int replacedNode = findReplacedNode(replica.getRaft().configuration(), placement);
+      if (replacedNode != Topology.NO_NODE) {
+        if (!replica.getRaft().committedConfiguration().isMember(replacedNode)) {
+          reportMove(replica, placement, replacedNode);
+        }
+      } else if (reconcileMembers(replica, placement)
+          && placement.getJoiningNode() != Topology.NO_NODE) {
+        reportMove(replica, placement, placement.getLeavingNode());
+      }
     }
+  }
+
+  /**
+   * Returns the node that the destination had replaced before {@code placement} undid its move, if
+   * any. Such a move stands: only another one can remove the destination without losing a voter or
+   * the retained log.
+   */
+  private static int findReplacedNode(Configuration configuration, ShardPlacement placement) {
+    if (placement.getJoiningNode() != placement.getLeavingNode()
+        || !configuration.isVoter(placement.getJoiningNode())) {
+      return Topology.NO_NODE;
+    }
+    return placement.getNodesList().stream()
+        .filter(nodeId -> !configuration.isMember(nodeId))
+        .findFirst()
+        .orElse(Topology.NO_NODE);
   }
 
   /** Returns whether the destination was drained before it votes. Its copy may never end. */
@@ -100,7 +123,7 @@ final class MoveExecutor implements ReplicaListener {
             .anyMatch(node -> node.getId() == joiningNode && node.getDraining());
   }
 
-  private static void reportMove(Replica leader, ShardPlacement placement, boolean isAbandoned) {
+  private static void reportMove(Replica leader, ShardPlacement placement, int removedNode) {
     EngineLoop loop = leader.getLoop();
     int metadataShard = loop.getTopology().getMetadataShard();
     for (int nodeId : loop.getTopology().getReplicaNodes(metadataShard)) {
@@ -108,7 +131,7 @@ final class MoveExecutor implements ReplicaListener {
           .sendToShard(nodeId, metadataShard, MembershipController.MOVE_COMPLETED)
           .writeVarint(leader.getShard())
           .writeVarint(placement.getVersion())
-          .writeBoolean(isAbandoned);
+          .writeVarint(removedNode);
     }
   }
 
@@ -173,8 +196,11 @@ final class MoveExecutor implements ReplicaListener {
           && raft.transferLeadership(Configuration.NO_NODE)) {
         return false;
       }
-      // With a dead voter and a new one, the majority would depend on the new one.
-      if (leader.getLoop().getNode().getPeerHealth().getState(leavingNode) == PeerHealth.State.DOWN
+      // With a dead voter and a new one, the majority would depend on the new one. But a single
+      // remaining voter would acknowledge writes alone.
+      if (raft.configuration().voters().size() > 2
+          && leader.getLoop().getNode().getPeerHealth().getState(leavingNode)
+              == PeerHealth.State.DOWN
           && raft.removeMember(leavingNode) != MembershipResult.NOT_READY) {
         return false;
       }

@@ -129,10 +129,9 @@ final class GroupPositions {
   }
 
   /** A bootstrap that starts again has another pin, and replaces the former one at any position. */
-  private static boolean isOtherSnapshot(ResumeToken first, ResumeToken second) {
-    return first.isInSnapshot()
-        && second.isInSnapshot()
-        && SnapshotCursor.decode(first).pinId() != SnapshotCursor.decode(second).pinId();
+  private static boolean isOtherSnapshot(ResumeToken acknowledged, ResumeToken stored) {
+    long pinId = PinLease.getPinId(acknowledged);
+    return pinId != 0 && stored.isInSnapshot() && pinId != PinLease.getPinId(stored);
   }
 
   private static StoredPosition decodePosition(@Nullable SystemValue value) {

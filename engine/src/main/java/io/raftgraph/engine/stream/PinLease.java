@@ -29,7 +29,7 @@ final class PinLease {
 
   /** Returns null if {@code token} names no pin. */
   static @Nullable PinLease fromToken(EngineLoop loop, ResumeToken token) {
-    long pinId = token.isInSnapshot() ? SnapshotCursor.decode(token).pinId() : token.catchUpPinId();
+    long pinId = getPinId(token);
     return pinId == 0 ? null : new PinLease(loop, token.shard(), pinId);
   }
 
@@ -72,5 +72,10 @@ final class PinLease {
         output -> output.writeLong(pinId).writeBoolean(isActive),
         _ -> onDone.run(),
         onFailure);
+  }
+
+  /** Returns the pin that {@code token} names, or 0. */
+  static long getPinId(ResumeToken token) {
+    return token.isInSnapshot() ? SnapshotCursor.decode(token).pinId() : token.catchUpPinId();
   }
 }

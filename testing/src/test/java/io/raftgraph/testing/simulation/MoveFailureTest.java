@@ -4,17 +4,27 @@ import static io.raftgraph.testing.simulation.Scheduler.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raftgraph.client.Elements;
+import io.raftgraph.client.Mutations;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.RequestContext;
+import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.GetRequest;
 import io.raftgraph.protocol.v1.GetResponse;
 import io.raftgraph.protocol.v1.MembershipChange;
 import io.raftgraph.protocol.v1.NodeInfo;
+import io.raftgraph.protocol.v1.WriteResponse;
+import java.math.BigInteger;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
+import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -157,6 +167,58 @@ class MoveFailureTest {
 
       assertThat(machine.process.getTopology().getReplicaNodes(0)).containsOnly(1, 2, 3);
     }
+  }
+
+  @Test
+  void undoOfAMoveThatTheShardHasFinishedKeepsTheRetainedLog() {
+    Map<String, String> settings = new TreeMap<>(ScriptedShard.SLOW_BACKFILL_SETTINGS);
+    settings.putAll(Map.of("raft.tail.size", "1KiB", "raft.replay.entries", "4"));
+    try (BlockingCluster cluster = new BlockingCluster(1, 1, settings)) {
+      cluster.runFor(Duration.ofSeconds(5));
+      int metadataNode = cluster.findLeader(BlockingCluster.SHARD_COUNT).orElseThrow();
+      int source = metadataNode % BlockingCluster.NODE_COUNT + 1;
+      int destination = source % BlockingCluster.NODE_COUNT + 1;
+      Topology topology =
+          cluster.getReplica(metadataNode, BlockingCluster.SHARD_COUNT).getLoop().getTopology();
+      cluster.setNetworkDelay(destination, Duration.ofMillis(20));
+      changeMembership(cluster, metadataNode, MembershipChange.newBuilder().setDrainNode(source));
+      Supplier<OptionalInt> findMovingShard =
+          () ->
+              IntStream.range(0, BlockingCluster.SHARD_COUNT)
+                  .filter(shard -> topology.getPlacement(shard).getJoiningNode() == destination)
+                  .findFirst();
+      cluster.runUntil(() -> findMovingShard.get().isPresent());
+      int shard = findMovingShard.get().orElseThrow();
+      cluster.runUntil(
+          () -> cluster.getReplica(source, shard).getRaft().configuration().isVoter(destination));
+      cluster.crashNode(metadataNode, Duration.ofSeconds(60));
+      cluster.runFor(Duration.ofSeconds(5));
+      for (int count = 0; count < 200; count++) {
+        cluster.call(
+            destination,
+            Mutations.createRequest(
+                Mutations.putVertex(
+                    BlockingCluster.findVertex("account", shard),
+                    Map.of("text", new BigInteger(4000, new Random(count)).toString(36)))),
+            WriteResponse.parser());
+      }
+      cluster.crashNode(destination, Duration.ofSeconds(80));
+      cluster.runFor(Duration.ofSeconds(70));
+
+      changeMembership(cluster, metadataNode, MembershipChange.newBuilder().setUndrainNode(source));
+      changeMembership(
+          cluster, metadataNode, MembershipChange.newBuilder().setDrainNode(destination));
+      cluster.runFor(Duration.ofMinutes(3));
+
+      int leader = cluster.findLeader(shard).orElseThrow();
+      assertThat(leader).isNotEqualTo(destination);
+      assertThat(cluster.getReplica(leader, shard).getLog().getFirstIndex()).isOne();
+    }
+  }
+
+  private static void changeMembership(
+      BlockingCluster cluster, int nodeId, MembershipChange.Builder change) {
+    cluster.call(nodeId, change.build(), ClusterMap.parser());
   }
 
   @Test

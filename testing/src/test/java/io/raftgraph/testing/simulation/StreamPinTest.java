@@ -17,6 +17,7 @@ import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What retention keeps for a consumer that is starting, and when it stops keeping it. */
@@ -156,11 +157,16 @@ class StreamPinTest {
         .isEqualTo(ErrorCode.TOKEN_EXPIRED);
   }
 
-  @Test
-  void groupStoresTheTokenOfASnapshotThatRestartedOnAnOlderView() {
+  @ParameterizedTest
+  @EnumSource(names = {"SNAPSHOT_BEGIN", "SNAPSHOT_END"})
+  void groupStoresTheTokenOfASnapshotThatRestartedOnAnOlderView(StreamBatch.Type type) {
     writeChanges(5);
     String olderToken =
-        streams.readToEnd(createRequest(From.SNAPSHOT)).batches.getFirst().getToken();
+        streams.readToEnd(createRequest(From.SNAPSHOT)).batches.stream()
+            .filter(batch -> batch.getType() == type)
+            .findFirst()
+            .orElseThrow()
+            .getToken();
     streams.putVertex("later");
     var claim = createClaim("risk", streams.joinGroup("risk", "member", From.SNAPSHOT));
     streams.acknowledgeToken(
