@@ -110,16 +110,23 @@ final class CertificateAuthority {
   private void writeFiles(
       String name, KeyPair keys, X509v3CertificateBuilder certificate, PrivateKey signingKey)
       throws IOException, GeneralSecurityException {
+    Path keyFile = PrivateFiles.resolveLinks(getKeyFile(name));
+    Path certificateFile = PrivateFiles.resolveLinks(getCertificateFile(name));
+    if (keyFile.toFile().getCanonicalFile().equals(certificateFile.toFile().getCanonicalFile())) {
+      throw new IOException(
+          "%s and %s must be separate files, but both resolve to %s"
+              .formatted(getKeyFile(name), getCertificateFile(name), keyFile));
+    }
     try {
       String signed =
           encodePem(
               certificate.build(new JcaContentSignerBuilder("SHA256withECDSA").build(signingKey)));
-      PrivateFiles.replaceFile(
-          getKeyFile(name),
-          encodePem(new JcaPKCS8Generator(keys.getPrivate(), null)).getBytes(UTF_8));
-      Path temporaryFile = directory.resolve(name + ".pem.new");
+      // Written first, so that an unwritable directory of certificateFile leaves keyFile unchanged.
+      Path temporaryFile = certificateFile.resolveSibling(certificateFile.getFileName() + ".new");
       PrivateFiles.syncPath(Files.writeString(temporaryFile, signed));
-      PrivateFiles.renameFile(temporaryFile, getCertificateFile(name));
+      PrivateFiles.replaceFile(
+          keyFile, encodePem(new JcaPKCS8Generator(keys.getPrivate(), null)).getBytes(UTF_8));
+      PrivateFiles.renameFile(temporaryFile, certificateFile);
     } catch (OperatorCreationException e) {
       throw new GeneralSecurityException(e);
     }

@@ -3,8 +3,10 @@ package io.raftgraph.cli.security;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raftgraph.cli.Main;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -25,6 +27,31 @@ class CertificatesCommandTest {
   @Test
   void ipv6AddressAndSharedLaterHostAreAccepted() {
     assertThat(issueCertificates("--host=::1,db1")).isZero();
+  }
+
+  @Test
+  void renewalReplacesTheTargetsOfSymbolicLinks(@TempDir Path targetDirectory) throws IOException {
+    Path certificate = Files.writeString(targetDirectory.resolve("node.pem"), "outdated");
+    Path key = Files.writeString(targetDirectory.resolve("node.key"), "outdated");
+    Path certificateLink = Files.createSymbolicLink(directory.resolve("db1.pem"), certificate);
+    Path keyLink = Files.createSymbolicLink(directory.resolve("db1.key"), key);
+
+    assertThat(issueCertificates("--renew")).isZero();
+
+    assertThat(certificateLink).isSymbolicLink();
+    assertThat(keyLink).isSymbolicLink();
+    assertThat(certificate).content().contains("BEGIN CERTIFICATE");
+    assertThat(key).content().contains("PRIVATE KEY");
+  }
+
+  @Test
+  void linksOfCertificateAndKeyToOneFileAreRefused() throws IOException {
+    Path target = Files.writeString(directory.resolve("combined"), "previous");
+    Files.createSymbolicLink(directory.resolve("db1.pem"), target);
+    Files.createSymbolicLink(directory.resolve("db1.key"), target);
+
+    assertThat(issueCertificates("--renew")).isEqualTo(1);
+    assertThat(target).hasContent("previous");
   }
 
   private int issueCertificates(String option) {
