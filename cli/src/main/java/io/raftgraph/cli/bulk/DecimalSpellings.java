@@ -43,6 +43,10 @@ final class DecimalSpellings implements AutoCloseable {
                 });
   }
 
+  boolean hasDecimals() {
+    return !isEmpty;
+  }
+
   @Override
   public void close() {
     textHashes.close();

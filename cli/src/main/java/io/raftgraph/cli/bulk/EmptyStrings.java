@@ -44,6 +44,10 @@ final class EmptyStrings implements AutoCloseable {
     }
   }
 
+  boolean hasProperties() {
+    return !indexesByName.isEmpty();
+  }
+
   Comparison compareProperties(long variant, List<Property> storedProperties) {
     long[] words = new long[Math.ceilDiv(2 * indexesByName.size(), Long.SIZE)];
     Arrays.setAll(words, index -> stateWords.getValue(HASHER.hashLongLongToLong(variant, index)));

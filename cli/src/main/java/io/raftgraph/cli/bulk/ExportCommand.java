@@ -47,6 +47,11 @@ public final class ExportCommand implements Callable<Integer> {
       throw new CommandException(file + " exists; --overwrite replaces a regular file");
     }
     Path target = PrivateFiles.resolveLinks(file);
+    if (InputFile.isCompressed(file) != InputFile.isCompressed(target)) {
+      throw new CommandException(
+          "%s is a symbolic link to %s, but only one of the names ends in .gz, which selects gzip; export to the target, or rename the link"
+              .formatted(file, target));
+    }
     Path directory = requireNonNull(target.toAbsolutePath().getParent());
     if (!Files.isDirectory(directory)) {
       throw new CommandException("no such directory: " + directory);

@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds the rows that an earlier import stored under another derived key, because it read another
  * spelling of their values or used positional keys. It reads the stored edges of every source in
- * the time range of the rows, or at any time with {@code --equal-values}. Each stored edge is given
- * to at most one row.
+ * the time range of the rows, or at any time if {@link #needsAllTimestamps}. Each stored edge is
+ * given to at most one row.
  */
 final class StoredEdgeMatcher implements AutoCloseable {
   private static final Hasher64 HASHER = Hashing.xxh3_64();
@@ -92,7 +92,13 @@ final class StoredEdgeMatcher implements AutoCloseable {
     tables.forEach(table -> table.readEdges(this::readStoredEdges));
     tables.forEach(table -> assignCandidates(table, this::takeByText));
     if (hasOverwrittenCandidates) {
-      tables.forEach(table -> assignCandidates(table, this::takeOverwrittenEdge));
+      // Every row takes the edge with its own id first. If an earlier row wrote that edge, a
+      // resumed
+      // import would assign it to the row with its id, and skip the earlier row.
+      tables.forEach(
+          table -> assignCandidates(table, row -> takeCandidate(hashId(toEdge(row.edge())))));
+      tables.forEach(
+          table -> assignCandidates(table, row -> takeByVariant(row, Comparison.OVERWRITTEN)));
     }
     if (equalValues != EqualValues.SEPARATE) {
       tables.forEach(table -> assignCandidates(table, row -> takeByValues(table, row)));
@@ -150,10 +156,17 @@ final class StoredEdgeMatcher implements AutoCloseable {
         .toList();
   }
 
+  /**
+   * Returns whether a row's edge may have another key, or its key may belong to a different row.
+   * Such an edge must be found even if its timestamp has changed.
+   */
+  private boolean needsAllTimestamps() {
+    return equalValues != null || emptyStrings.hasProperties() || spellings.hasDecimals();
+  }
+
   private void readStoredEdges(List<EdgeRow> rows) {
-    // An edge that --equal-values assigned lacks its row's key, and its timestamp may have changed.
     Step window =
-        equalValues != null
+        needsAllTimestamps()
             ? Step.getDefaultInstance()
             : Step.newBuilder()
                 .setFromMs(timestamps.getMin())
@@ -255,12 +268,6 @@ final class StoredEdgeMatcher implements AutoCloseable {
   private OptionalLong takeByText(EdgeRow row) {
     OptionalLong unchanged = takeCandidate(hashValuesAndText(toEdge(row.edge())));
     return unchanged.isPresent() ? unchanged : takeByVariant(row, Comparison.EQUAL);
-  }
-
-  /** Prefers the edge with the id of {@code row}, because no value identifies its edge. */
-  private OptionalLong takeOverwrittenEdge(EdgeRow row) {
-    OptionalLong sameId = takeCandidate(hashId(toEdge(row.edge())));
-    return sameId.isPresent() ? sameId : takeByVariant(row, Comparison.OVERWRITTEN);
   }
 
   private OptionalLong takeByVariant(EdgeRow row, Comparison comparison) {

@@ -1,6 +1,7 @@
 package io.raftgraph.testing.bulk;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.raftgraph.client.Elements;
 import io.raftgraph.client.Mutations;
@@ -14,9 +15,13 @@ import io.raftgraph.testing.process.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -578,6 +583,88 @@ class StoredDataImportIT {
   }
 
   @Test
+  void rowsWithOneHashKeepEdgesWhoseTimestampsHaveChanged() throws IOException {
+    for (List<String> versions : List.of(List.of("null", "\"\""), List.of("1.10", "1.1"))) {
+      String label = "retimed" + versions.getLast().length();
+      importVersions(label, versions.getFirst()).requireSuccess();
+      importVersions(label, String.join(" ", versions.reversed())).requireSuccess();
+      updateEdges(label, 5000, Map.of());
+      List<Edge> expectedEdges = readEdges(label);
+
+      for (List<String> rows : List.of(versions.reversed(), versions, versions.subList(1, 2))) {
+        importVersions(label, String.join(" ", rows)).requireSuccess();
+        assertThat(readEdges(label)).hasSize(2).isEqualTo(expectedEdges);
+      }
+    }
+  }
+
+  @Test
+  void csvDecimalDoesNotOverwriteAnEdgeWhoseTimestampHasChanged() throws IOException {
+    importVersions("postdated", "1.10").requireSuccess();
+    updateEdges("postdated", 5000, Map.of());
+    assertAmbiguous(importEdges("postdated", "from,to,version\nann,bob,1.1"));
+    assertThat(readVersions("postdated")).containsExactly("1.10");
+  }
+
+  @Test
+  void resumedImportKeepsTheKeysOfTheInterruptedRun() throws IOException {
+    importVersions("resumed", "null \"\"").requireSuccess();
+    for (Edge edge : readEdges("resumed")) {
+      if (edge.getPropertiesCount() > 0) {
+        cluster
+            .getClient()
+            .write(
+                Mutations.putEdge(
+                    ANN, "resumed", BOB, edge.getKey(), 0, Map.of("version", "latest")));
+      }
+    }
+    String emptyRow = "{\"from\":\"ann\",\"to\":\"bob\",\"version\":\"\"}\n";
+    Path file =
+        Files.writeString(
+            directory.resolve("resumed.jsonl"),
+            emptyRow
+                + emptyRow.replace("ann", "eve").repeat(3000)
+                + emptyRow
+                + emptyRow.replace("\"\"", "null"));
+    Path progressFile = directory.resolve("resumed.json");
+    Function<String, CommandResult> importer =
+        option ->
+            cluster.runCommand(
+                "import",
+                "--timeout=60s",
+                "--progress-file=" + progressFile,
+                "--label=resumed",
+                "--source=account:from",
+                "--target=account:to",
+                "--type=version:string",
+                "--edges=" + file,
+                option);
+    CompletableFuture<CommandResult> interrupted =
+        CompletableFuture.supplyAsync(
+            () -> importer.apply("--rate=20"), Thread::startVirtualThread);
+    await()
+        .atMost(Duration.ofSeconds(60))
+        .untilAsserted(
+            () -> assertThat(progressFile).content().containsPattern("\"created_count\":[1-9]"));
+
+    assertThat(importer.apply("--resume").requireSuccess().errorOutput())
+        .containsPattern("Resuming after [1-9]");
+
+    assertThat(interrupted.join().errorOutput()).contains("Another run of this import");
+    assertThat(readEdges("resumed")).hasSize(3);
+  }
+
+  @Test
+  @ExpectedFailure(
+      "--equal-values separate doubles an edge whose empty string an application removed")
+  void separateDoesNotDoubleAnEdgeWhoseEmptyStringWasRemoved() throws IOException {
+    importVersions("cleared", "\"\"", "--equal-values=separate").requireSuccess();
+    updateEdges("cleared", Collections.singletonMap("version", null));
+    importVersions("cleared", "\"\"", "--equal-values=separate").requireSuccess();
+    assertThat(readEdges("cleared")).hasSize(1);
+  }
+
+  @Test
   void columnThatConflictsWithAnExportOfTheCommandIsRefused() throws IOException {
     String export =
 """
@@ -655,6 +742,18 @@ class StoredDataImportIT {
     assertThat(link).isSymbolicLink();
     try (Stream<String> lines = Files.lines(target)) {
       assertThat(lines.findFirst()).hasValue("{\"raftgraph_export\":1}");
+    }
+  }
+
+  @Test
+  void exportRefusesALinkWhoseTargetHasAnotherCompression() throws IOException {
+    for (List<String> names : List.of(List.of("latest", "a.gz"), List.of("latest.gz", "b.jsonl"))) {
+      Path target = Files.writeString(directory.resolve(names.getLast()), "previous");
+      Path link = Files.createSymbolicLink(directory.resolve(names.getFirst()), target);
+      CommandResult result = cluster.runCommand("export", "--overwrite", link.toString());
+      assertThat(result.exitCode()).isEqualTo(1);
+      assertThat(result.errorOutput()).contains("only one of the names ends in .gz");
+      assertThat(target).hasContent("previous");
     }
   }
 
