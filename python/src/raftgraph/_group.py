@@ -73,6 +73,7 @@ class GroupMember:
             "member_id": self._member_id,
             "applied_generation": self._applied_generation,
             "waits_for_handler": True,
+            "ended_shards": self._list_ended_shards(),
         }
         failure_count = 0
         while True:
@@ -84,6 +85,15 @@ class GroupMember:
                     raise
             failure_count += 1
             await sleep_backoff(failure_count)
+
+    def _list_ended_shards(self) -> list[int]:
+        """A release and the final close wait for the application, so they need the timeout."""
+        shards = [
+            shard
+            for shard, owned in self._shards.items()
+            if owned.subscription.ended.is_set() and owned.release is None
+        ]
+        return shards if len(shards) < len(self._shards) else []
 
     def _apply_assignments(self, epochs: dict[int, int]) -> bool:
         """Returns whether the member now holds exactly the shards of `epochs`."""

@@ -98,6 +98,10 @@ final class GroupMember implements ShardSet {
     if (start != null) {
       start.applyTo(request);
     }
+    // A release runs the handler again, so the processing timeout must apply to it.
+    ownedShards.values().stream()
+        .filter(owned -> owned.hasEnded() && !owned.isReleasing())
+        .forEach(owned -> request.addEndedShards(owned.getAssignment().getShard()));
     fencedAssignments =
         ownedShards.values().stream()
             .filter(OwnedShard::isFenced)

@@ -10,6 +10,7 @@ import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.shard.Waiter;
 import io.raftgraph.graph.state.SystemValue;
 import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.v1.DescribeGroupResponse;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.JoinGroupRequest;
 import io.raftgraph.protocol.v1.JoinGroupResponse;
@@ -19,6 +20,7 @@ import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.raft.HistoryEpochs;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -50,7 +52,7 @@ final class GroupCoordinator {
   private static final int REBALANCE_HEARTBEAT_INTERVAL_MS = 100;
 
   /** A new leader starts all sessions anew. */
-  private record Session(long startNs, long lastCallNs) {}
+  private record Session(long startNs, long lastCallNs, BitSet endedShards) {}
 
   private final EngineLoop loop;
   private final Duration sessionTimeout;
@@ -110,6 +112,12 @@ final class GroupCoordinator {
         List.of(group, member), loop.getNowNs() + REJOIN_DELAY_TIMEOUT_COUNT * timeoutNs);
   }
 
+  /** Returns whether the last call of its owner listed {@code shard} in {@code ended_shards}. */
+  boolean hasShardEnded(String group, DescribeGroupResponse.Shard shard) {
+    Session session = sessionsByGroup.getOrDefault(group, Map.of()).get(shard.getOwner());
+    return session != null && session.endedShards().get(shard.getShard());
+  }
+
   /** A member that only echoes generations would otherwise stall its next shards at once. */
   private boolean mustDelayRejoin(GroupState state, JoinGroupRequest request) {
     Long rejoinTimeNs = rejoinTimesNs.get(List.of(request.getGroup(), request.getMemberId()));
@@ -164,10 +172,14 @@ final class GroupCoordinator {
     Map<String, Session> sessions =
         getSessions(replica).computeIfAbsent(request.getGroup(), _ -> new TreeMap<>());
     long nowNs = loop.getNowNs();
-    sessions.merge(
+    Session previous = sessions.get(request.getMemberId());
+    BitSet endedShards = new BitSet();
+    request.getEndedShardsList().stream()
+        .filter(shard -> Integer.compareUnsigned(shard, loop.getTopology().getShardCount()) < 0)
+        .forEach(endedShards::set);
+    sessions.put(
         request.getMemberId(),
-        new Session(nowNs, nowNs),
-        (previous, _) -> new Session(previous.startNs(), nowNs));
+        new Session(previous == null ? nowNs : previous.startNs(), nowNs, endedShards));
     boolean isRebalancing =
         state.isRebalancing() || hasSilentOwner(state, sessions, request.getMemberId());
     clearSilence(replica, request.getGroup(), request.getMemberId());
@@ -383,7 +395,9 @@ final class GroupCoordinator {
         members.putIfAbsent(
             member,
             new Session(
-                loop.getNowNs(), loop.getNowNs() - getLoggedSilenceNs(replica, group, member)));
+                loop.getNowNs(),
+                loop.getNowNs() - getLoggedSilenceNs(replica, group, member),
+                new BitSet()));
       }
     }
   }

@@ -172,7 +172,8 @@ final class GroupMonitor {
     String group = description.getGroup();
     GroupProgress progress =
         progressByGroup.computeIfAbsent(group, _ -> new GroupProgress(processingTimeout));
-    progress.addSample(description, loop.getNowNs());
+    progress.addSample(
+        description, shard -> coordinator.hasShardEnded(group, shard), loop.getNowNs());
     if (description.getMembersCount() > 0) {
       renewSnapshots(description);
     }

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 
 /**
  * Compares consecutive descriptions of one consumer group, to find stalled members and growing lag.
@@ -35,7 +36,9 @@ final class GroupProgress {
     this.timeoutNs = processingTimeout.toNanos();
   }
 
-  void addSample(DescribeGroupResponse sample, long nowNs) {
+  /** {@code hasEnded} tells whether a shard's owner has read all that it is going to read. */
+  void addSample(
+      DescribeGroupResponse sample, Predicate<DescribeGroupResponse.Shard> hasEnded, long nowNs) {
     for (DescribeGroupResponse.Shard shard : sample.getShardsList()) {
       if (hasAcknowledged(shard)) {
         acknowledgementTimesNs.put(shard.getOwner(), nowNs);
@@ -44,7 +47,7 @@ final class GroupProgress {
         doublingCountsByShard.remove(shard.getShard());
       }
       Wait wait = waitsByShard.get(shard.getShard());
-      if (shard.getOwner().isEmpty() || !hasPendingWork(shard)) {
+      if (shard.getOwner().isEmpty() || !hasPendingWork(shard) || hasEnded.test(shard)) {
         waitsByShard.remove(shard.getShard());
       } else if (wait == null
           || wait.epoch() != shard.getEpoch()

@@ -120,7 +120,7 @@ class GroupProgressTest {
   private List<String> sampleAfter(int seconds) {
     nowSeconds += seconds;
     long nowNs = TimeUnit.SECONDS.toNanos(nowSeconds);
-    progress.addSample(group.build(), nowNs);
+    progress.addSample(group.build(), _ -> false, nowNs);
     return progress.findStalledMembers(nowNs);
   }
 }

@@ -60,6 +60,32 @@ final class GroupExpiryTest {
   }
 
   @Test
+  void laterChangesOfAnEndedShardDoNotRemoveItsOwner() {
+    assertThat(findOwnerAfterProcessingTimeout(List.of(0))).isEqualTo("owner");
+    assertThat(findOwnerAfterProcessingTimeout(List.of(-1, 1))).isEqualTo("other");
+  }
+
+  private static String findOwnerAfterProcessingTimeout(List<Integer> endedShards) {
+    try (ScriptedStreams streams =
+        new ScriptedStreams(3, Map.of("stream.group.processing.timeout", "6s"))) {
+      JoinGroupRequest heartbeat =
+          JoinGroupRequest.newBuilder()
+              .setGroup("audit")
+              .setMemberId("owner")
+              .setFrom(From.EARLIEST)
+              .addAllEndedShards(endedShards)
+              .build();
+      streams.putVertex("later");
+      for (int second = 0; second < 20; second++) {
+        streams.joinGroup(heartbeat);
+        streams.joinGroup("audit", "other", From.EARLIEST);
+        streams.scheduler.runFor(Scheduler.SECOND_NS);
+      }
+      return streams.describeGroup("audit").getShards(0).getOwner();
+    }
+  }
+
+  @Test
   void heartbeatOfTheOwnerEndsRebalancingForAMemberWithoutShards() {
     try (ScriptedStreams streams = new ScriptedStreams(3, Map.of())) {
       streams.joinGroup("audit", "owner", From.EARLIEST);
