@@ -29,6 +29,9 @@ final class ExpirySweep {
   /** The shards that exceeded {@link #BACKLOG_TIMEOUT_NS}. Their edges stay for a later pass. */
   private final BitSet stalledTargets = new BitSet();
 
+  /** The targets of the previous slice, or all before the first. Only these can delay the next. */
+  private final BitSet recentTargets = new BitSet();
+
   private final Replica leader;
   private final EngineLoop loop;
   private final ClusterClock clock;
@@ -87,6 +90,7 @@ final class ExpirySweep {
     long intervalMs = Math.min(minTtlMs / PASSES_PER_TTL, MAX_PASS_INTERVAL_MS);
     nextPassNs = loop.getNowNs() + TimeUnit.MILLISECONDS.toNanos(intervalMs);
     stalledTargets.clear();
+    recentTargets.set(0, leader.getState().getShardCount());
     ExpiryScan scan = new ExpiryScan(leader.getState().getGraph(), ttls, null);
     loop.schedule(
         pacer.reserveSlice(ExpiryScan.MAX_SLICE_EDGES) - loop.getNowNs(), () -> runSlice(scan));
@@ -100,6 +104,8 @@ final class ExpirySweep {
     BitSet targets = findBackloggedTargets();
     stalledTargets.and(targets);
     targets.andNot(stalledTargets);
+    targets.and(recentTargets);
+    recentTargets.clear();
     Runnable onTimeout =
         () -> {
           targets.and(findBackloggedTargets());
@@ -174,7 +180,11 @@ final class ExpirySweep {
     int edgeCount =
         scan.scanSlice(
             clock.getDeletionTimeMs(),
-            target -> !stalledTargets.get(leader.getState().getShardOf(target)),
+            target -> {
+              int shard = leader.getState().getShardOf(target);
+              recentTargets.set(shard);
+              return !stalledTargets.get(shard);
+            },
             batch);
     if (edgeCount > 0) {
       leader.getEvaluator().deleteEdgesAtVersions(batch.createReader());

@@ -19,12 +19,10 @@ final class DeduplicationWindow {
   /** Exceeds the tolerated clock difference and the tick interval of {@link PauseGuard}. */
   private static final long MIN_RETRY_MARGIN_MS = 3000;
 
-  /** Covers the age of an open log entry, whose time its outcomes get. */
-  private static final long SKEW_MARGIN_MS = 500;
-
   private final ClusterClock clock;
   private final long windowMs;
   private final long retryMarginMs;
+  private final AttemptTimeSkew attemptTimeSkew;
 
   /** Cluster time without the forward steps since this process first saw it confirmed. */
   private LongSupplier steplessClockMs = () -> Long.MAX_VALUE;
@@ -33,6 +31,7 @@ final class DeduplicationWindow {
     this.clock = clock;
     windowMs = window.toMillis();
     retryMarginMs = getRetryMarginMs(window);
+    attemptTimeSkew = new AttemptTimeSkew(windowMs + MAX_SKEW_MS, retryMarginMs);
   }
 
   /**
@@ -77,18 +76,7 @@ final class DeduplicationWindow {
    * are refused. A time that is over one window ahead is ignored, which bounds the memory.
    */
   void extendForFutureAttempt(Replica leader, long firstAttemptTimeMs) {
-    long skewMs = firstAttemptTimeMs - clock.getTimeMs();
-    if (skewMs <= 0 || skewMs > windowMs + MAX_SKEW_MS) {
-      return;
-    }
-    AttemptTimeSkew logged = AttemptTimeSkew.read(leader);
-    if (!logged.covers(new AttemptTimeSkew(skewMs + SKEW_MARGIN_MS, firstAttemptTimeMs))) {
-      // The headroom lets the following requests of this client log nothing.
-      AttemptTimeSkew skew =
-          new AttemptTimeSkew(skewMs + 2 * SKEW_MARGIN_MS, firstAttemptTimeMs + retryMarginMs);
-      boolean hasEnded = logged.endMs() <= clock.getExpiryTimeMs() - windowMs;
-      (hasEnded ? skew : skew.merge(logged)).logSkew(leader);
-    }
+    attemptTimeSkew.recordAttempt(leader, firstAttemptTimeMs, clock.getTimeMs());
   }
 
   /**
@@ -110,7 +98,7 @@ final class DeduplicationWindow {
       long expiredThroughMs =
           Math.min(
               RepeatedTimeRange.read(replica).limitExpiryTime(windowStartMs),
-              AttemptTimeSkew.read(replica).limitExpiryTime(windowStartMs));
+              attemptTimeSkew.limitExpiryTime(replica, windowStartMs));
       replica.getEvaluator().expireOutcomes(Math.min(heldThroughMs, expiredThroughMs));
     }
   }

@@ -47,6 +47,11 @@ public abstract class ApiCall implements RequestContext, Endpoints.Decoder {
   /** Returns the budget that the subclass charges for its unsent responses. */
   protected abstract SendBudget getSendBudget();
 
+  /** Returns whether small responses accumulate, so that they must be refused like large ones. */
+  protected boolean hasUnreadBacklog() {
+    return false;
+  }
+
   /** Returns the error for a response that the client cannot receive, or null if it can. */
   protected @Nullable ErrorDetail findSizeError(int responseBytes) {
     return null;
@@ -83,7 +88,8 @@ public abstract class ApiCall implements RequestContext, Endpoints.Decoder {
     ErrorDetail refusal = null;
     if (method.role() == AccessRole.ROLE_READ) {
       refusal =
-          length > SendBudget.FREE_BYTES_PER_RESPONSE && getSendBudget().isExhausted()
+          (length > SendBudget.FREE_BYTES_PER_RESPONSE || hasUnreadBacklog())
+                  && getSendBudget().isExhausted()
               ? UNREAD_RESPONSES
               : findSizeError(length);
     }

@@ -50,6 +50,10 @@ public final class SendBudget {
     return usedBytes.get() >= maxBytes / 2;
   }
 
+  public long getUsedBytes() {
+    return usedBytes.get();
+  }
+
   public boolean isUnused() {
     return usedBytes.get() == 0;
   }

@@ -5,11 +5,13 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOutboundBuffer;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
 import java.net.SocketAddress;
 import java.time.Duration;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 import java.util.function.ToIntFunction;
 
 /**
@@ -19,6 +21,16 @@ import java.util.function.ToIntFunction;
 public final class TrackedConnection extends ChannelInboundHandlerAdapter {
   /** The estimated memory of a connection or of a request, and the granularity of all estimates. */
   static final long UNIT_BYTES = 16 << 10;
+
+  private static final class OutputCounter extends ChannelOutboundHandlerAdapter {
+    long byteCount;
+
+    @Override
+    public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
+      byteCount += ((ByteBuf) message).readableBytes();
+      context.write(message, promise);
+    }
+  }
 
   final SocketAddress localAddress;
   final SocketAddress remoteAddress;
@@ -76,11 +88,18 @@ public final class TrackedConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  /** Evaluates {@code shouldClose} on the connection's loop at each interval, until it closes. */
-  public void scheduleCloseCheck(Duration interval, BooleanSupplier shouldClose) {
+  /**
+   * Evaluates {@code shouldClose} on the connection's loop at each interval, with the number of
+   * bytes that were written during it.
+   */
+  public void scheduleCloseCheck(Duration interval, LongPredicate shouldClose) {
+    OutputCounter counter = new OutputCounter();
+    channel.pipeline().addFirst(counter);
     Runnable check =
         () -> {
-          if (shouldClose.getAsBoolean()) {
+          long byteCount = counter.byteCount;
+          counter.byteCount = 0;
+          if (shouldClose.test(byteCount)) {
             closeSocket();
           }
         };

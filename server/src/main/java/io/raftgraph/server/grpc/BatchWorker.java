@@ -157,6 +157,11 @@ final class BatchWorker {
     }
 
     @Override
+    protected boolean hasUnreadBacklog() {
+      return budget.getUsedBytes() >= MAX_SHARED_BYTES;
+    }
+
+    @Override
     public boolean isCancelled() {
       return stream.isCancelled();
     }

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 public final class GrpcConnection {
   private static final Attributes.Key<GrpcConnection> KEY = Attributes.Key.create("connection");
 
+  /** A call releases its budget only when it has sent all. Less than this may be heartbeats. */
+  private static final long MIN_PROGRESS_BYTES = 1 << 20;
+
   private final SendBudget totalBudget;
   private final SendBudget sendBudget;
   private final ArrayDeque<Runnable> queuedSends = new ArrayDeque<>();
@@ -48,7 +51,11 @@ public final class GrpcConnection {
         SendBudget totalBudget = nodeBudget.createSubtotal();
         if (connection != null) {
           connection.scheduleCloseCheck(
-              stallTimeout, () -> totalBudget.pollStalled() && nodeBudget.isHalfUsed());
+              stallTimeout,
+              writtenBytes ->
+                  totalBudget.pollStalled()
+                      && writtenBytes < MIN_PROGRESS_BYTES
+                      && nodeBudget.isHalfUsed());
         }
         return attributes.toBuilder().set(KEY, new GrpcConnection(totalBudget, connection)).build();
       }

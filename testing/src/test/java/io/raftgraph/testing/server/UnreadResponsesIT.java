@@ -31,6 +31,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -168,14 +169,7 @@ class UnreadResponsesIT {
   @Test
   void stalledGrpcConnectionsAreClosedIfTheyOverloadTheNode(@TempDir Path nodeDirectory) {
     List<RawGrpcClient> clients = new ArrayList<>();
-    try (TestCluster node =
-        TestCluster.start(
-            nodeDirectory,
-            options ->
-                options
-                    .setNodeCount(1)
-                    .addJvmOptions(List.of("-Xmx256m"))
-                    .putNodeSetting(1, "node.connection_idle_timeout", "2s"))) {
+    try (TestCluster node = startNodeWithShortIdleTimeout(nodeDirectory)) {
       // Together, these exceed the flow control window of a call.
       for (String letter : List.of("a", "b", "c")) {
         node.getClient()
@@ -209,6 +203,63 @@ class UnreadResponsesIT {
     } finally {
       clients.forEach(RawGrpcClient::close);
     }
+  }
+
+  @Test
+  void steadyReadersOfBatchResultsStayConnected(@TempDir Path nodeDirectory) throws Exception {
+    try (TestCluster node = startNodeWithShortIdleTimeout(nodeDirectory);
+        RawGrpcClient grpc = new RawGrpcClient(node.getLauncher().getNode(1).grpcAddress())) {
+      node.getClient()
+          .write(
+              Mutations.createRequest(
+                  Mutations.putVertex(LARGE_GET.getVertex(), Map.of("text", TEXT))));
+      var streams =
+          Stream.generate(() -> grpc.openStream(GraphServiceGrpc.getBatchMethod()))
+              .limit(8)
+              .toList();
+      BatchCall call = BatchCall.newBuilder().setGet(LARGE_GET).build();
+      for (var stream : streams) {
+        stream.read();
+        stream.write(BatchRequest.newBuilder().addAllCalls(Collections.nCopies(7, call)).build());
+      }
+
+      for (int round = 0; round < 7; round++) {
+        for (var stream : streams) {
+          Thread.sleep(150);
+          assertThat(stream.read().getResults(0).hasGet()).isTrue();
+        }
+      }
+    }
+  }
+
+  @Test
+  void unreadSmallBatchResultsOverloadTheirStream() throws Exception {
+    GetRequest get = GetRequest.newBuilder().setVertex(createVertexId("account", "small")).build();
+    cluster
+        .getClient()
+        .write(
+            Mutations.createRequest(
+                Mutations.putVertex(get.getVertex(), Map.of("text", "x".repeat(3900)))));
+    try (RawGrpcClient grpc = connectGrpc()) {
+      double earlierRefusalCount = countRefusedGets();
+      grpc.openStream(GraphServiceGrpc.getBatchMethod())
+          .write(
+              BatchRequest.newBuilder()
+                  .addAllCalls(
+                      Collections.nCopies(4000, BatchCall.newBuilder().setGet(get).build()))
+                  .build());
+      await().atMost(TestCluster.TIMEOUT).until(() -> countRefusedGets() > earlierRefusalCount);
+    }
+  }
+
+  private static TestCluster startNodeWithShortIdleTimeout(Path nodeDirectory) {
+    return TestCluster.start(
+        nodeDirectory,
+        options ->
+            options
+                .setNodeCount(1)
+                .addJvmOptions(List.of("-Xmx256m"))
+                .putNodeSetting(1, "node.connection_idle_timeout", "2s"));
   }
 
   private static void openStalledStreams(TestCluster target, RawGrpcClient grpc, int callCount) {

@@ -236,19 +236,36 @@ final class ClockErrorTest {
     cluster.runFor(Duration.ofMinutes(6));
     assertThat(cluster.call(payment, WriteResponse.parser()).getDuplicate()).isTrue();
     // A client that is still ahead must not keep earlier outcomes for good.
-    sendStampedPayment("later");
+    sendStampedPayment("later", 0);
     cluster.runFor(Duration.ofMinutes(2));
     assertThatThrownBy(() -> cluster.call(payment, WriteResponse.parser()))
         .hasMessageContaining("older than write.deduplication.window");
   }
 
-  private WriteRequest sendStampedPayment() {
-    return sendStampedPayment("stamped");
+  @Test
+  void smallSkewDoesNotProlongALargeOne() {
+    cluster.runFor(RESTART_TIME);
+    sendStampedPayment("far ahead", 240_000);
+    for (int minute = 0; minute < 11; minute++) {
+      cluster.runFor(Duration.ofMinutes(1));
+      sendStampedPayment("ahead-" + minute, 100);
+    }
+    WriteRequest payment = sendStampedPayment();
+    cluster.runFor(Duration.ofSeconds(320));
+
+    assertThatThrownBy(() -> cluster.call(payment, WriteResponse.parser()))
+        .hasMessageContaining("older than write.deduplication.window");
   }
 
-  private WriteRequest sendStampedPayment(String requestId) {
+  private WriteRequest sendStampedPayment() {
+    return sendStampedPayment("stamped", 0);
+  }
+
+  private WriteRequest sendStampedPayment(String requestId, long skewMs) {
     WriteRequest payment =
-        createPayment(requestId).toBuilder().setFirstAttemptTimeMs(cluster.getTrueTimeMs()).build();
+        createPayment(requestId).toBuilder()
+            .setFirstAttemptTimeMs(cluster.getTrueTimeMs() + skewMs)
+            .build();
     cluster.call(payment, WriteResponse.parser());
     return payment;
   }

@@ -20,14 +20,20 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.function.ToLongFunction;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 final class ExpiryTest {
   private static final int EDGE_COUNT = 60_000;
   private static final int LOOP_RATE = 1_000;
+  private static final EdgeTtl MONTH_TTL =
+      EdgeTtl.newBuilder()
+          .setLabel("paid")
+          .setTtlMs(Duration.ofDays(30).toMillis())
+          .setConfirmDeletes(true)
+          .build();
 
   @Test
   void massExpiryKeepsItsRateSurvivesAFailoverAndFreesMemory() {
@@ -154,14 +160,8 @@ final class ExpiryTest {
     try (BlockingCluster cluster = new BlockingCluster(1, 1, Map.of("expiry.loop.rate", "100"))) {
       cluster.runFor(Duration.ofSeconds(5));
       int metadataLeader = cluster.findLeader(SHARD_COUNT).orElseThrow();
-      Map<Boolean, List<Integer>> shardsByHealth =
-          IntStream.range(0, SHARD_COUNT)
-              .boxed()
-              .collect(
-                  Collectors.partitioningBy(
-                      shard -> cluster.findLeader(shard).orElseThrow() == metadataLeader));
-      int source = shardsByHealth.get(true).getFirst();
-      int target = shardsByHealth.get(false).getFirst();
+      int source = findShard(cluster, leader -> leader == metadataLeader);
+      int target = findShard(cluster, leader -> leader != metadataLeader);
       writeLargeOldEdges(cluster, source, source);
       writeLargeOldEdges(cluster, source, target);
 
@@ -175,29 +175,58 @@ final class ExpiryTest {
     }
   }
 
+  @Test
+  void backlogOfLiveWritesDoesNotSlowThePass() {
+    try (BlockingCluster cluster = new BlockingCluster(1, 1, Map.of())) {
+      cluster.runFor(Duration.ofSeconds(5));
+      int node = cluster.findLeader(SHARD_COUNT).orElseThrow();
+      int source = findShard(cluster, leader -> leader == node);
+      int target = findShard(cluster, leader -> leader != node);
+      writeLargeOldEdges(cluster, source, source);
+      cluster.setNetworkDelay(cluster.findLeader(target).orElseThrow(), Duration.ofMillis(400));
+
+      for (int number = 0; number < 160; number++) {
+        if (number == 10) {
+          cluster.send(node, MONTH_TTL);
+        }
+        cluster.send(
+            node, Mutations.createRequest(createLargeEdge(source, "viewed", target, number)));
+        cluster.runFor(Duration.ofMillis(25));
+      }
+
+      assertThat(
+              cluster.getReplica(node, source).getState().getGraph().getEdgeCount(EdgeDirection.IN))
+          .isZero();
+    }
+  }
+
+  private static int findShard(BlockingCluster cluster, IntPredicate acceptsLeader) {
+    return IntStream.range(0, SHARD_COUNT)
+        .filter(shard -> acceptsLeader.test(cluster.findLeader(shard).orElseThrow()))
+        .findFirst()
+        .orElseThrow();
+  }
+
   private static void setMonthTtl(BlockingCluster cluster) {
-    cluster.call(
-        EdgeTtl.newBuilder()
-            .setLabel("paid")
-            .setTtlMs(Duration.ofDays(30).toMillis())
-            .setConfirmDeletes(true)
-            .build(),
-        EdgeTtl.parser());
+    cluster.call(MONTH_TTL, EdgeTtl.parser());
   }
 
   private static void writeLargeOldEdges(
       BlockingCluster cluster, int sourceShard, int targetShard) {
     for (int number = 0; number < 300; number++) {
-      cluster.write(
-          List.of(
-              Mutations.putEdge(
-                  BlockingCluster.findVertex("account", sourceShard),
-                  "paid",
-                  BlockingCluster.findVertex("merchant", targetShard),
-                  "p" + number,
-                  number,
-                  Map.of("note", number + "x".repeat(16_000)))));
+      cluster.write(List.of(createLargeEdge(sourceShard, "paid", targetShard, number)));
     }
+  }
+
+  private static Mutation createLargeEdge(
+      int sourceShard, String label, int targetShard, int number) {
+    return Mutations.putEdge(
+        BlockingCluster.findVertex("account", sourceShard),
+        label,
+        BlockingCluster.findVertex("merchant", targetShard),
+        "p" + number,
+        number,
+        Map.of("note", number + "x".repeat(16_000)));
   }
 
   private static Mutation createOldEdge(int number) {
