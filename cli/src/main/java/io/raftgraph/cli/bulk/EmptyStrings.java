@@ -27,6 +27,8 @@ final class EmptyStrings implements AutoCloseable {
     /** The edge has another value in one of them, so it may have come from either kind of row. */
     OVERWRITTEN,
     /** One of them is empty on one side and absent on the other. */
+    EXCHANGED,
+    /** {@link DecimalSpellings#hasConflict} holds. */
     CONFLICTING
   }
 
@@ -52,14 +54,17 @@ final class EmptyStrings implements AutoCloseable {
     long[] words = new long[Math.ceilDiv(2 * indexesByName.size(), Long.SIZE)];
     Arrays.setAll(words, index -> stateWords.getValue(HASHER.hashLongLongToLong(variant, index)));
     BitSet storedStates = encodeStates(storedProperties);
+    BitSet rowStates = BitSet.valueOf(words);
     BitSet differences = BitSet.valueOf(words);
-    differences.andNot(storedStates);
-    if (differences.isEmpty()) {
+    differences.xor(storedStates);
+    int[] valueBits =
+        differences.stream().map(bit -> bit & ~1).filter(bit -> !rowStates.get(bit)).toArray();
+    if (valueBits.length == 0) {
       return Comparison.EQUAL;
     }
-    return differences.stream().anyMatch(bit -> storedStates.get(bit ^ 1))
-        ? Comparison.CONFLICTING
-        : Comparison.OVERWRITTEN;
+    return Arrays.stream(valueBits).allMatch(storedStates::get)
+        ? Comparison.OVERWRITTEN
+        : Comparison.EXCHANGED;
   }
 
   @Override
@@ -67,15 +72,17 @@ final class EmptyStrings implements AutoCloseable {
     stateWords.close();
   }
 
-  /** Sets bit {@code 2 * index} for an absent property, and the next bit for an empty one. */
+  /**
+   * Sets bit {@code 2 * index} for a nonempty value, and the next bit for an empty string. An
+   * absent property sets no bit, so a sparse row has few nonzero words.
+   */
   private BitSet encodeStates(List<Property> properties) {
     BitSet states = new BitSet();
-    indexesByName.values().forEach(index -> states.set(2 * index));
     for (Property property : properties) {
       Integer index = indexesByName.get(property.getName());
       if (index != null) {
-        states.clear(2 * index);
-        states.set(2 * index + 1, property.hasStringValue() && property.getStringValue().isEmpty());
+        boolean isEmpty = property.hasStringValue() && property.getStringValue().isEmpty();
+        states.set(2 * index + (isEmpty ? 1 : 0));
       }
     }
     return states;

@@ -27,6 +27,7 @@ final class ImportAnalysis implements Closeable {
   private final @Nullable StoredGraph graph;
   private final Set<InputFile> filesWithBackslashes = new HashSet<>();
   private ImportIndexes indexes = new ImportIndexes();
+  private boolean hasStableKeys = true;
 
   /** {@code graph} is null in a dry run. */
   ImportAnalysis(MappingOptions options, @Nullable StoredGraph graph) throws IOException {
@@ -63,6 +64,7 @@ final class ImportAnalysis implements Closeable {
               options,
               tables.stream().filter(TableSource::hasDerivedKeys).toList())) {
         matcher.assignStoredKeys();
+        hasStableKeys = matcher.hasStableKeys();
       }
       for (TableSource table : tables) {
         expiry.checkMissingTimestamps(table, graph);
@@ -76,6 +78,11 @@ final class ImportAnalysis implements Closeable {
       }
     }
     return sources;
+  }
+
+  /** Returns {@link StoredEdgeMatcher#hasStableKeys}. Call it after {@link #analyzeFiles}. */
+  boolean hasStableKeys() {
+    return hasStableKeys;
   }
 
   @Override

@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import me.tongfei.progressbar.ProgressBar;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -80,7 +80,7 @@ public final class ImportCommand implements Callable<Integer> {
     checkOptions();
     if (isDryRun) {
       ImportTotals totals = new ImportTotals();
-      return importFiles(null, totals, 0, _ -> row -> previewRow(row, totals));
+      return importFiles(null, totals, 0, (_, _) -> row -> previewRow(row, totals));
     }
     try (RaftGraphClient client = connection.connect()) {
       return importIntoCluster(client);
@@ -104,7 +104,12 @@ public final class ImportCommand implements Callable<Integer> {
           client,
           totals,
           saved.map(ProgressFile.SavedProgress::rejectsBytes).orElse(0L),
-          rejects -> new ClusterDestination(client, progress, totals, rejects, rowsPerSecond));
+          (analysis, rejects) -> {
+            if (!analysis.hasStableKeys()) {
+              progress.disableRowSkipping();
+            }
+            return new ClusterDestination(client, progress, totals, rejects, rowsPerSecond);
+          });
     } catch (RaftGraphException e) {
       output
           .getErrorWriter()
@@ -125,7 +130,7 @@ public final class ImportCommand implements Callable<Integer> {
       @Nullable RaftGraphClient client,
       ImportTotals totals,
       long rejectsBytes,
-      Function<RejectsFile, ImportDestination> destinationFactory)
+      BiFunction<ImportAnalysis, RejectsFile, ImportDestination> destinationFactory)
       throws IOException, InterruptedException {
     PrintWriter errorOutput = output.getErrorWriter();
     StoredGraph graph = client == null ? null : new StoredGraph(client, connection.getTimeout());
@@ -146,7 +151,12 @@ public final class ImportCommand implements Callable<Integer> {
               getInputs(), expiry, warning -> errorOutput.println("warning: " + warning));
       ImportReport report = new ImportReport(output, sources);
       report.printTypes();
-      importRows(sources, totals.getRowCount(), expiry, destinationFactory.apply(rejects), rejects);
+      importRows(
+          sources,
+          totals.getRowCount(),
+          expiry,
+          destinationFactory.apply(analysis, rejects),
+          rejects);
       rejects.syncContent();
       report.printTotals(totals, isDryRun, getRejectsPath());
       if (!resumes

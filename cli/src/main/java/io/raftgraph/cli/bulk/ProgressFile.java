@@ -47,6 +47,7 @@ final class ProgressFile {
   private final boolean mayMixExportsAndTables;
   private final long writerEpoch;
   private boolean hasWarned;
+  private boolean savesRowCount = true;
 
   /** Progress is valid only for equal {@code inputs}, {@code options} and history ids. */
   ProgressFile(
@@ -124,6 +125,11 @@ final class ProgressFile {
     return Optional.of(saved);
   }
 
+  /** Makes later saves record no rows, so that a resumed run starts at the first row. */
+  void disableRowSkipping() {
+    savesRowCount = false;
+  }
+
   /** An I/O error is only a warning, because an import can be repeated from the start. */
   void saveProgress(ImportTotals totals, long rejectsBytes) {
     requireLatestRun();
@@ -132,7 +138,12 @@ final class ProgressFile {
           path,
           JsonLinesTable.MAPPER.writeValueAsBytes(
               new SavedProgress(
-                  FORMAT_VERSION, fingerprint, totals, rejectsBytes, writerEpoch, equalValues)));
+                  FORMAT_VERSION,
+                  fingerprint,
+                  savesRowCount ? totals : new ImportTotals(),
+                  savesRowCount ? rejectsBytes : 0,
+                  writerEpoch,
+                  equalValues)));
 
     } catch (IOException e) {
       if (!hasWarned) {

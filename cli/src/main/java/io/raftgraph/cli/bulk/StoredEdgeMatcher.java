@@ -11,9 +11,11 @@ import io.raftgraph.protocol.v1.PutEdge;
 import io.raftgraph.protocol.v1.Step;
 import io.raftgraph.protocol.v1.VertexId;
 import java.math.BigDecimal;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -66,7 +68,10 @@ final class StoredEdgeMatcher implements AutoCloseable {
   private final MappedLongMap conflictingIds = new MappedLongMap();
 
   private boolean hasConflicts;
-  private boolean hasOverwrittenCandidates;
+  private boolean hasStableKeys = true;
+
+  /** The kinds of inexact match that the candidates have, in the order of preference. */
+  private final Set<Comparison> inexactComparisons = EnumSet.noneOf(Comparison.class);
 
   /** What a row is if it has the values of a stored edge, but not the text of that edge's row. */
   enum EqualValues {
@@ -91,15 +96,7 @@ final class StoredEdgeMatcher implements AutoCloseable {
     tables.forEach(table -> table.readEdges(rows -> rows.forEach(this::addRow)));
     tables.forEach(table -> table.readEdges(this::readStoredEdges));
     tables.forEach(table -> assignCandidates(table, this::takeByText));
-    if (hasOverwrittenCandidates) {
-      // Every row takes the edge with its own id first. If an earlier row wrote that edge, a
-      // resumed
-      // import would assign it to the row with its id, and skip the earlier row.
-      tables.forEach(
-          table -> assignCandidates(table, row -> takeCandidate(hashId(toEdge(row.edge())))));
-      tables.forEach(
-          table -> assignCandidates(table, row -> takeByVariant(row, Comparison.OVERWRITTEN)));
-    }
+    inexactComparisons.forEach(this::assignInexactMatches);
     if (equalValues != EqualValues.SEPARATE) {
       tables.forEach(table -> assignCandidates(table, row -> takeByValues(table, row)));
     }
@@ -110,6 +107,14 @@ final class StoredEdgeMatcher implements AutoCloseable {
       tables.forEach(
           table -> table.readEdges(rows -> rows.forEach(row -> checkUnmatchedRow(table, row))));
     }
+  }
+
+  /**
+   * Returns whether the rows get the same edges after some of them are written. A write removes no
+   * property, so an {@link Comparison#EXCHANGED} edge may then equal a later row.
+   */
+  boolean hasStableKeys() {
+    return hasStableKeys;
   }
 
   @Override
@@ -214,10 +219,10 @@ final class StoredEdgeMatcher implements AutoCloseable {
       if (comparison != Comparison.CONFLICTING) {
         addCandidate(hashComparison(variant, comparison), id);
       }
-      if (comparison == Comparison.OVERWRITTEN) {
-        hasOverwrittenCandidates = true;
+      if (comparison == Comparison.OVERWRITTEN || comparison == Comparison.EXCHANGED) {
+        inexactComparisons.add(comparison);
         if (variant == variantsByEdgeId.getValue(id)) {
-          addCandidate(id, id);
+          addCandidate(hashComparison(id, comparison), id);
         }
       }
     }
@@ -236,6 +241,22 @@ final class StoredEdgeMatcher implements AutoCloseable {
   private void addCandidate(long hash, long candidate) {
     candidatesByHashAndIndex.getAndAdd(
         HASHER.hashLongLongToLong(hash, candidateCountsByHash.getAndAdd(hash, 1)), candidate);
+  }
+
+  /**
+   * Every row takes the edge with its own id first. If an earlier row wrote that edge, a resumed
+   * import would assign it to the row with its id, and skip the earlier row.
+   */
+  private void assignInexactMatches(Comparison comparison) {
+    long previousUnassignedCount = unassignedCount;
+    for (TableSource table : tables) {
+      assignCandidates(
+          table, row -> takeCandidate(hashComparison(hashId(toEdge(row.edge())), comparison)));
+    }
+    tables.forEach(table -> assignCandidates(table, row -> takeByVariant(row, comparison)));
+    if (comparison == Comparison.EXCHANGED && unassignedCount < previousUnassignedCount) {
+      hasStableKeys = false;
+    }
   }
 
   private void assignCandidates(
@@ -311,7 +332,7 @@ final class StoredEdgeMatcher implements AutoCloseable {
       throw createAmbiguityError(
           table,
           row,
-          "differs from a stored edge in a string column, as \"\" differs from null, or 1.10 from 1.1 (releases before 0.3.0 dropped such zeros)");
+          "differs from a stored edge in a string column, as 1.10 differs from 1.1 (releases before 0.3.0 dropped such zeros)");
     }
     markAssigned(hashId(edge));
     return OptionalLong.empty();
@@ -416,8 +437,8 @@ final class StoredEdgeMatcher implements AutoCloseable {
     return hashEndpoints(edge).putLong(DerivedKeys.readRowHash(edge.getKey())).getAsLong();
   }
 
-  private static long hashComparison(long variant, Comparison comparison) {
-    return HASHER.hashStream().putLong(variant).putString(comparison.name()).getAsLong();
+  private static long hashComparison(long variantOrId, Comparison comparison) {
+    return HASHER.hashStream().putLong(variantOrId).putString(comparison.name()).getAsLong();
   }
 
   private static long hashValuesAndText(Edge edge) {

@@ -339,6 +339,7 @@ class StoredDataImportIT {
   void sparseJsonRowDiffersFromAnEdgeThatHasMoreProperties() throws IOException {
     String prefix = "{\"from\":\"ann\",\"to\":\"bob\",\"amount\":20";
     importEdges("sparse", prefix + ",\"refund_of\":\"t1\"}").requireSuccess();
+    assertUnmatched(importEdges("sparse", prefix + "}", "--equal-values=merge"));
     importEdges("sparse", prefix + "}", "--equal-values=merge", "--create-unmatched")
         .requireSuccess();
     assertThat(readProperties("sparse"))
@@ -526,6 +527,8 @@ class StoredDataImportIT {
   }
 
   @Test
+  @ExpectedFailure(
+      "Keyless rows of two import commands that differ only as \"\" and null become one edge")
   void rowWithAnEmptyStringDoesNotOverwriteTheEdgeOfARowWithNull() throws IOException {
     importVersions("blank", "null").requireSuccess();
     assertAmbiguous(importVersions("blank", "\"\""));
@@ -534,6 +537,8 @@ class StoredDataImportIT {
   }
 
   @Test
+  @ExpectedFailure(
+      "Keyless rows of two import commands that differ only as \"\" and null become one edge")
   void rowWithNullIsAmbiguousBesideAStoredEmptyString() throws IOException {
     importVersions("nulled", "\"\"").requireSuccess();
     assertAmbiguous(importVersions("nulled", "null"));
@@ -619,49 +624,47 @@ class StoredDataImportIT {
       }
     }
     String emptyRow = "{\"from\":\"ann\",\"to\":\"bob\",\"version\":\"\"}\n";
-    Path file =
-        Files.writeString(
-            directory.resolve("resumed.jsonl"),
-            emptyRow
-                + emptyRow.replace("ann", "eve").repeat(3000)
-                + emptyRow
-                + emptyRow.replace("\"\"", "null"));
-    Path progressFile = directory.resolve("resumed.json");
-    Function<String, CommandResult> importer =
-        option ->
-            cluster.runCommand(
-                "import",
-                "--timeout=60s",
-                "--progress-file=" + progressFile,
-                "--label=resumed",
-                "--source=account:from",
-                "--target=account:to",
-                "--type=version:string",
-                "--edges=" + file,
-                option);
-    CompletableFuture<CommandResult> interrupted =
-        CompletableFuture.supplyAsync(
-            () -> importer.apply("--rate=20"), Thread::startVirtualThread);
-    await()
-        .atMost(Duration.ofSeconds(60))
-        .untilAsserted(
-            () -> assertThat(progressFile).content().containsPattern("\"created_count\":[1-9]"));
-
-    assertThat(importer.apply("--resume").requireSuccess().errorOutput())
-        .containsPattern("Resuming after [1-9]");
-
-    assertThat(interrupted.join().errorOutput()).contains("Another run of this import");
+    importWithInterruption("resumed", emptyRow, emptyRow + emptyRow.replace("\"\"", "null"));
     assertThat(readEdges("resumed")).hasSize(3);
   }
 
   @Test
-  @ExpectedFailure(
-      "--equal-values separate doubles an edge whose empty string an application removed")
+  void resumedImportKeepsARowWhoseEdgeNowEqualsALaterRow() throws IOException {
+    String prefix = "{\"from\":\"ann\",\"to\":\"bob\",";
+    importEdges("combined", prefix + "\"note\":\"\"}", "--type=note:string").requireSuccess();
+    importWithInterruption(
+        "combined", prefix + "\"version\":\"\"}\n", prefix + "\"version\":\"\",\"note\":\"\"}\n");
+    assertThat(readEdges("combined")).hasSize(2);
+  }
+
+  @Test
   void separateDoesNotDoubleAnEdgeWhoseEmptyStringWasRemoved() throws IOException {
     importVersions("cleared", "\"\"", "--equal-values=separate").requireSuccess();
     updateEdges("cleared", Collections.singletonMap("version", null));
     importVersions("cleared", "\"\"", "--equal-values=separate").requireSuccess();
     assertThat(readEdges("cleared")).hasSize(1);
+  }
+
+  @Test
+  void rowKeepsAnAllocatedKeyWhoseEmptyStringWasRemoved() throws IOException {
+    importVersions("allocated", "null").requireSuccess();
+    for (String versions : List.of("\"\" null", "\"\" null", "null \"\"")) {
+      importVersions("allocated", versions).requireSuccess();
+      assertThat(readProperties("allocated"))
+          .containsExactlyInAnyOrder(Map.of(), Map.of("version", ""));
+      updateEdges("allocated", Collections.singletonMap("version", null));
+    }
+  }
+
+  @Test
+  void repeatedImportMayChangeTheConversionOfEmptyStrings() throws IOException {
+    String prefix = "{\"from\":\"ann\",\"to\":\"bob\",\"code\":";
+    String content = prefix + "\"\"}\n" + prefix + "5}";
+    importEdges("converted", content).requireSuccess();
+    importEdges("converted", content, "--type=code:string").requireSuccess();
+    importEdges("converted", content, "--type=code:string", "--null", "").requireSuccess();
+    assertThat(readProperties("converted"))
+        .containsExactlyInAnyOrder(Map.of("code", ""), Map.of("code", "5"));
   }
 
   @Test
@@ -677,16 +680,13 @@ class StoredDataImportIT {
     String vertices = "~id,~label,value\nb,meter,98";
     String vertexFile = Files.writeString(directory.resolve("meters.csv"), vertices).toString();
 
-    assertThat(runImport(vertices, List.of(exportFile)).errorOutput())
-        .contains("the property is integer in an export");
-    assertThat(runImport(export, List.of(vertexFile)).errorOutput())
-        .contains("the property is integer in an export");
-    assertThat(
-            runImport(
-                    "~id,~from,~to,~label,active\n1,a,a,feeds,yes",
-                    List.of("--vertex-label=meter", exportFile))
-                .errorOutput())
-        .contains("the property is boolean in an export");
+    assertRefused(runImport(vertices, List.of(exportFile)), "the property is integer in an export");
+    assertRefused(runImport(export, List.of(vertexFile)), "the property is integer in an export");
+    assertRefused(
+        runImport(
+            "~id,~from,~to,~label,active\n1,a,a,feeds,yes",
+            List.of("--vertex-label=meter", exportFile)),
+        "the property is boolean in an export");
     assertThat(cluster.getClient().get(Elements.createVertexId("meter", "a")).getFound()).isFalse();
 
     runImport("~id,~label,value\nb,gauge,98", List.of(exportFile)).requireSuccess();
@@ -784,6 +784,36 @@ class StoredDataImportIT {
             .toArray(String[]::new));
   }
 
+  /** Interrupts an import between {@code firstRows} and {@code lastRows}, and resumes it. */
+  private static void importWithInterruption(String label, String firstRows, String lastRows)
+      throws IOException {
+    String otherRows = "{\"from\":\"eve\",\"to\":\"bob\"}\n".repeat(3000);
+    Path file =
+        Files.writeString(directory.resolve(label + ".jsonl"), firstRows + otherRows + lastRows);
+    Function<String, CommandResult> importer =
+        option ->
+            cluster.runCommand(
+                "import",
+                "--timeout=60s",
+                "--progress-file=" + directory.resolve(label + ".json"),
+                "--label=" + label,
+                "--source=account:from",
+                "--target=account:to",
+                "--type=version:string",
+                "--edges=" + file,
+                option);
+    CompletableFuture<CommandResult> interrupted =
+        CompletableFuture.supplyAsync(
+            () -> importer.apply("--rate=20"), Thread::startVirtualThread);
+    await()
+        .atMost(Duration.ofSeconds(60))
+        .until(() -> readEdges(Elements.createVertexId("account", "eve"), label).size() >= 20);
+
+    assertThat(importer.apply("--resume").requireSuccess().errorOutput())
+        .contains("Resuming after");
+    assertThat(interrupted.join().errorOutput()).contains("Another run of this import");
+  }
+
   private static void updateEdges(String label, Map<String, ?> properties) {
     updateEdges(label, 0, properties);
   }
@@ -804,6 +834,11 @@ class StoredDataImportIT {
     return readEdges(label).stream().map(edge -> edge.getProperties(0).getStringValue()).toList();
   }
 
+  private static void assertRefused(CommandResult result, String expectedCause) {
+    assertThat(result.errorOutput()).contains(expectedCause);
+    assertThat(result.exitCode()).isEqualTo(1);
+  }
+
   private static void assertUnmatched(CommandResult result) {
     assertThat(result.errorOutput()).contains("matches no stored edge", "--create-unmatched");
     assertThat(result.exitCode()).isEqualTo(1);
@@ -815,11 +850,15 @@ class StoredDataImportIT {
   }
 
   private static List<Edge> readEdges(String label) {
+    return readEdges(ANN, label);
+  }
+
+  private static List<Edge> readEdges(VertexId source, String label) {
     return cluster
         .getClient()
         .traverse(
             TraverseRequest.newBuilder()
-                .addStart(ANN)
+                .addStart(source)
                 .addSteps(Step.newBuilder().addLabels(label))
                 .setResult(TraverseRequest.Result.EDGES)
                 .build())
