@@ -88,7 +88,7 @@ final class MoveExecutor implements ReplicaListener {
             == readVersion(replica.getState().getSystemValue(PLACEMENT_KEY))) {
       int replacedNode = findReplacedNode(replica.getRaft().configuration(), placement);
       if (replacedNode != Topology.NO_NODE) {
-        if (!replica.getRaft().committedConfiguration().isMember(replacedNode)) {
+        if (!replica.getRaft().committedConfiguration().isVoter(replacedNode)) {
           reportMove(replica, placement, replacedNode);
         }
       } else if (reconcileMembers(replica, placement)
@@ -103,13 +103,18 @@ final class MoveExecutor implements ReplicaListener {
    * any. Such a move stands: only another one can remove the destination without losing a voter or
    * the retained log.
    */
-  private static int findReplacedNode(Configuration configuration, ShardPlacement placement) {
+  static int findReplacedNode(Configuration configuration, ShardPlacement placement) {
     if (placement.getJoiningNode() != placement.getLeavingNode()
         || !configuration.isVoter(placement.getJoiningNode())) {
       return Topology.NO_NODE;
     }
-    return placement.getNodesList().stream()
-        .filter(nodeId -> !configuration.isMember(nodeId))
+    List<Integer> nonVoters =
+        placement.getNodesList().stream().filter(nodeId -> !configuration.isVoter(nodeId)).toList();
+    // A replaced node is first demoted. Several learners, or one during the exchange, are from an
+    // override.
+    boolean isDemoted = nonVoters.size() == 1 && configuration.exchangedVoters().isEmpty();
+    return nonVoters.stream()
+        .filter(nodeId -> isDemoted || !configuration.isMember(nodeId))
         .findFirst()
         .orElse(Topology.NO_NODE);
   }

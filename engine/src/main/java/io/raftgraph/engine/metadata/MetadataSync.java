@@ -10,6 +10,7 @@ import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.shard.SystemValueCalls;
+import io.raftgraph.engine.shard.WalStallMonitor;
 import io.raftgraph.graph.state.SystemValue;
 import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.protocol.v1.NodeInfo;
@@ -78,6 +79,12 @@ final class MetadataSync {
 
   /** Runs {@code onStall} once for each image that the disk has not stored within seconds. */
   void monitorStores(Runnable onStall) {
+    // A node without replicas writes no WAL.
+    loop.getNode()
+        .addProblemSource(
+            () ->
+                WalStallMonitor.listStallProblems(
+                    loop.getNodeId(), isStoring ? storeCheckCount * STORE_CHECK_INTERVAL_NS : 0));
     loop.scheduleRepeating(
         STORE_CHECK_INTERVAL_NS,
         () -> {

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /** Reports a WAL write that does not end. Runs on the control loop. */
-final class WalStallMonitor {
+public final class WalStallMonitor {
   private static final long SAMPLE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
   private static final long REPORT_DELAY_NS = TimeUnit.SECONDS.toNanos(5);
 
@@ -35,6 +35,14 @@ final class WalStallMonitor {
   }
 
   private List<Problem> listProblems() {
+    return listStallProblems(nodeId, stallDurationNs);
+  }
+
+  /**
+   * Returns the problem of a node whose disk write has been pending for {@code stallDurationNs}, if
+   * any.
+   */
+  public static List<Problem> listStallProblems(int nodeId, long stallDurationNs) {
     if (stallDurationNs < REPORT_DELAY_NS) {
       return List.of();
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.protocol.v1.MembershipChange;
+import io.raftgraph.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,41 @@ class StalledDiskTest {
       shard.scheduler.runFor(10 * SECOND_NS);
       assertThat(shard.describeProblems(3)).isEmpty();
     }
+  }
+
+  @Test
+  void statusNamesAnEmptyDestinationWhoseDiskStalls() {
+    ScriptedShard shard = new ScriptedShard(Map.of());
+    try (SimulatedCluster _ = shard.cluster) {
+      drainNodeToStalledDisk(shard);
+
+      assertThat(shard.describeProblems(3)).contains("The disk of node 4");
+    }
+  }
+
+  @Test
+  @ExpectedFailure("a move waits for a running destination whose disk stalls")
+  void moveLeavesADestinationWhoseDiskStalls() {
+    ScriptedShard shard = new ScriptedShard(Map.of("node.dead.timeout", "10s"));
+    try (SimulatedCluster cluster = shard.cluster) {
+      drainNodeToStalledDisk(shard);
+      shard.scheduler.runFor(30 * SECOND_NS);
+
+      assertThat(cluster.getMachine(3).process.getTopology().getReplicaNodes(0)).doesNotContain(4);
+    }
+  }
+
+  private static void drainNodeToStalledDisk(ScriptedShard shard) {
+    SimulatedCluster cluster = shard.cluster;
+    Machine machine = cluster.getMachine(3);
+    ScriptedShard.callSuccessfully(
+        cluster, machine, MembershipChange.newBuilder().setAddNode(cluster.addMachine()).build());
+    shard.scheduler.runFor(5 * SECOND_NS);
+    cluster.getMachine(4).stallsBackgroundTasks = true;
+
+    ScriptedShard.callSuccessfully(
+        cluster, machine, MembershipChange.newBuilder().setDrainNode(1).build());
+    shard.scheduler.runFor(10 * SECOND_NS);
   }
 
   @Test
