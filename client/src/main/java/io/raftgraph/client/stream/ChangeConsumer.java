@@ -21,6 +21,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,6 +60,7 @@ public final class ChangeConsumer implements AutoCloseable {
             new RetryScheduler(client.getExecutor()),
             new HeartbeatLimiter(),
             new BatchMerger(System::nanoTime),
+            new AtomicLong(System.nanoTime()),
             new AtomicBoolean(),
             new ConcurrentLinkedQueue<>(),
             this::fail);

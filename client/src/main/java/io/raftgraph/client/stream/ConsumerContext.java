@@ -14,11 +14,13 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /**
  * What the parts of one consumer share. Their state is confined to the client's I/O thread.
  *
+ * @param sessionDeadlineNs in a group, the time before which the session cannot have timed out
  * @param hasHandlerFailed once true, the handler is not called again: a call for another shard
  *     could commit the partial effects of the failed one
  * @param onFailure stops the consumer with a final error
@@ -31,6 +33,7 @@ record ConsumerContext(
     RetryScheduler retries,
     HeartbeatLimiter heartbeats,
     BatchMerger merger,
+    AtomicLong sessionDeadlineNs,
     AtomicBoolean hasHandlerFailed,
     Queue<CompletableFuture<?>> runningHandlerCalls,
     Consumer<Throwable> onFailure) {

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +42,7 @@ final class GroupMember implements ShardSet {
   /** The assignments that their shards had fenced before the last join was sent. */
   private List<ShardAssignment> fencedAssignments = List.of();
 
+  private long joinTimeNs;
   private long appliedGeneration;
   private int failureCount;
   private boolean hasStarted;
@@ -108,6 +110,7 @@ final class GroupMember implements ShardSet {
             .map(OwnedShard::getAssignment)
             .toList();
     lastJoin = new CompletableFuture<>();
+    joinTimeNs = System.nanoTime();
     calls.call(
         ConsumerGroupsGrpc.getJoinGroupMethod(),
         request.build(),
@@ -142,6 +145,10 @@ final class GroupMember implements ShardSet {
         reportProgress();
       }
     }
+    // After the revocations, which a handler's thread must see first.
+    context
+        .sessionDeadlineNs()
+        .set(joinTimeNs + TimeUnit.MILLISECONDS.toNanos(response.getSessionTimeoutMs()));
     boolean isSteady = hasStarted && context.options().isFollowing();
     context.schedule(
         isSteady ? response.getHeartbeatIntervalMs() : SHORT_INTERVAL_MS, this::sendJoin);

@@ -28,6 +28,8 @@ final class ShardSubscription {
   /** How far the node may send ahead of the handler. */
   private static final int WINDOW_BYTES = 512 << 10;
 
+  private static final long MAX_CLAIM_AGE_NS = Duration.ofSeconds(1).toNanos();
+
   private final ConsumerContext context;
   private final int shard;
   private final long epoch;
@@ -49,6 +51,8 @@ final class ShardSubscription {
   private int failureCount;
   private long firstFailureNs;
   private long lastBatchNs;
+  private long connectTimeNs;
+  private boolean hasSkippedSnapshot;
   private boolean awaitsFirstBatch;
   private boolean hasTimedOut;
   private boolean isHandlerRunning;
@@ -109,6 +113,7 @@ final class ShardSubscription {
 
   private void connectTo(int newNodeId) {
     nodeId = newNodeId;
+    connectTimeNs = System.nanoTime();
     hasTimedOut = false;
     awaitsFirstBatch = true;
     SubscribeRequest.Builder request =
@@ -181,6 +186,10 @@ final class ShardSubscription {
     context.runHandler(
         () -> {
           merge.startTimer();
+          hasSkippedSnapshot = isStaleSnapshotBegin(response, offset, length);
+          if (hasSkippedSnapshot) {
+            return;
+          }
           dispatcher.dispatchBatches(
               response, offset, length, () -> isStopped ? null : merge.takeBatch());
         },
@@ -190,10 +199,31 @@ final class ShardSubscription {
           handledToken = dispatcher.getBatchToken();
           if (isStopped) {
             stop();
+          } else if (hasSkippedSnapshot) {
+            leaveCall();
+            connect();
           } else {
             finishBatch(length + removeQueuedBatches(mergedCount));
           }
         });
+  }
+
+  /**
+   * A member that may have lost this shard must not discard the state that its next owner has
+   * built. A recent claim suffices too, because the coordinator may be down. Runs on the handler's
+   * thread.
+   */
+  private boolean isStaleSnapshotBegin(byte[] response, int offset, int length) {
+    if (epoch == 0
+        || dispatcher.getBatchToken() != null
+        || BatchDispatcher.readTypeNumber(new WireReader(response, offset, length))
+            != StreamBatch.Type.SNAPSHOT_BEGIN_VALUE) {
+      return false;
+    }
+    long nowNs = System.nanoTime();
+    return (nowNs - context.sessionDeadlineNs().get() >= 0
+            && nowNs - connectTimeNs >= MAX_CLAIM_AGE_NS)
+        || isStopped;
   }
 
   /** Returns the total size in bytes of the removed batches. */

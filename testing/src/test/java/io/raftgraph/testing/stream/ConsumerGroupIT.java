@@ -27,10 +27,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
@@ -122,6 +127,41 @@ class ConsumerGroupIT {
 
     assertThat(discardedShards).hasSize(SHARD_COUNT).doesNotHaveDuplicates();
     assertThat(handler.rows).hasSize(20);
+  }
+
+  @Test
+  void removedMemberRunsNoQueuedDiscard() throws Exception {
+    BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
+    AtomicInteger discardCount = new AtomicInteger();
+    CompletableFuture<Boolean> unblocked = new CompletableFuture<>();
+    try (ExecutorService executor = new ThreadPoolExecutor(1, 1, 0, TimeUnit.SECONDS, tasks);
+        RaftGraphClient client = cluster.getLauncher().createClientBuilder().connect();
+        ChangeConsumer _ =
+            ChangeConsumer.newBuilder(client)
+                .setGroup("stale")
+                .setLabels("stale")
+                .setStart(StartPosition.snapshot())
+                .setHandlerExecutor(executor)
+                .setResetHandler(
+                    _ -> {
+                      discardCount.incrementAndGet();
+                      unblocked.get(2, TimeUnit.MINUTES);
+                    })
+                .start(new RecordingHandler())) {
+      waitUntilAsserted(() -> assertThat(discardCount).hasValue(1));
+      waitUntilAsserted(() -> assertThat(tasks.size()).isGreaterThanOrEqualTo(SHARD_COUNT - 1));
+      CompletableFuture<Boolean> resumed = pauseIoThread(client);
+      try {
+        createMember("stale").setFollow(false).start(new RecordingHandler()).awaitCompletion();
+
+        unblocked.complete(true);
+        executor.submit(() -> {}).get();
+
+        assertThat(discardCount).hasValue(1);
+      } finally {
+        resumed.complete(true);
+      }
+    }
   }
 
   @Test
