@@ -14,7 +14,6 @@
   deferred by the leader that answers it. Any other, also on a later leader, sends its flush after the lock was taken, and so receives the mirror first.
   `verify --repair-edges` had skipped the check, and now obeys it. An edge that is being deleted no longer prevents the rewrites of the others in its page.
 - Rejected: A durable deferral in the target. A new leader would also have to fence the delayed request at the source, durably, and an override loses either record.
-- Limit, by reading: If the target's leader fails after its answer and the source then answers no flush, a delete without `erase` takes the rewrite for an
-  unacknowledged write, which survives. An erasure has no bound for such a source. See also [the repair](bug-repair-recreates-erased-vertex.md).
+- A delete without `erase` needed [another rule](bug-delete-skips-rewritten-edge.md). See also [the repair](bug-repair-recreates-erased-vertex.md).
 - Cost: A deletion's flush waits for a running rewrite into its shard: two commits and a call. `verify --repair-edges` fails if a mismatched edge's vertex is being deleted.
 - Test: `DeletionOverrideTest`, which injects the request at 200 offsets from an erasure, with and without leader failures. A delete that never ends was suspected too, but did not show.

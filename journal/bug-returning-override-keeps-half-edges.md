@@ -20,4 +20,5 @@
 - Cost: Until that pass has ended, `delete_vertex` and deletes of in edges wait in the intact shard, if the overridden one answers. Each other shard scans that one once per switch.
 - Limit: A target that was erased during the second history returns with the first history's edges, like other [edges whose delete the source has lost](bug-repair-recreates-erased-vertex.md).
   The first history ended its own repair, so it records no unchanged puts. Both shards have the same state if it acknowledged such a put after its return, and the edge must then stay.
+  `returningOverrideDoesNotRecreateAnErasedVertex` is the expected failure.
 - Test: `ConcurrentOverrideTest` (`returningOverride…`, `erasureWaitsForTheInHalvesOfAReturningOverride`) and `AlternatingHistoriesTest`.

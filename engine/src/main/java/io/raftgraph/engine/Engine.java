@@ -2,6 +2,7 @@ package io.raftgraph.engine;
 
 import io.raftgraph.engine.background.BackgroundScheduler;
 import io.raftgraph.engine.clock.ClusterClock;
+import io.raftgraph.engine.lifecycle.Deletions;
 import io.raftgraph.engine.lifecycle.EdgeExpiry;
 import io.raftgraph.engine.lifecycle.RestoreStates;
 import io.raftgraph.engine.membership.MembershipService;
@@ -101,11 +102,12 @@ public final class Engine implements AutoCloseable {
     for (EngineLoop loop : node.getLoops()) {
       Replicas loopReplicas = replicas.get(loop);
       Mirrors mirrors = new Mirrors(loop, loopReplicas);
-      Writes.install(loop, loopReplicas, clock, mirrors, getCapacity.apply(loop), memoryLimit);
+      Deletions deletions =
+          Writes.install(loop, loopReplicas, clock, mirrors, getCapacity.apply(loop), memoryLimit);
       EdgeExpiry.install(loop, loopReplicas, clock, controlPlane.getStore(loop), mirrors);
       LeaderOverride.install(loop, loopReplicas, controlPlane);
       RestoreStates.install(loop);
-      Verification.install(loop, loopReplicas, mirrors);
+      Verification.install(loop, loopReplicas, mirrors, deletions);
       MembershipService.install(loop, loopReplicas, controlPlane, getCapacity.apply(loop));
     }
     streamsByLoop =

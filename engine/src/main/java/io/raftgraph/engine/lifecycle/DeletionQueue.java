@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -108,6 +109,13 @@ final class DeletionQueue implements SystemValueListener {
   /** Returns the size of the system values of the suspended deletions. */
   long getSuspendedBytes() {
     return suspendedBytes;
+  }
+
+  Set<String> getSuspendedKeys() {
+    return suspendedKeysByShard.values().stream()
+        .flatMap(List::stream)
+        .map(SuspendedKey::key)
+        .collect(Collectors.toSet());
   }
 
   void blockShards(BitSet shards) {

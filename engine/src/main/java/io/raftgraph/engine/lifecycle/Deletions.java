@@ -80,6 +80,11 @@ public final class Deletions {
         && vertices.stream().noneMatch(vertex -> hasBlockedNeighbor(leader, queue, vertex));
   }
 
+  /** Returns the system value keys of the deletions that wait for a blocked shard. */
+  public Set<String> getSuspendedKeys(Replica leader) {
+    return queues.get(leader).getSuspendedKeys();
+  }
+
   /** Reads only the first edges, which are spread over the shards like the others. */
   private static boolean hasBlockedNeighbor(Replica leader, DeletionQueue queue, Slice vertex) {
     SelectedEdgeCursor cursor =

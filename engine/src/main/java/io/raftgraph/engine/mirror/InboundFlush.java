@@ -72,21 +72,16 @@ public final class InboundFlush {
   }
 
   /**
-   * Runs {@code onFlushed} once {@code source} has confirmed that its mirrors are saved here, and
-   * all waits that began before that have ended. Has no timeout; the end of the term may drop it.
+   * Runs {@code onEnded} once a flush of {@code source} has succeeded or failed, and all waits that
+   * began before that have ended.
    */
-  public void awaitSource(int source, Runnable onFlushed) {
-    if (isClosed) {
-      return;
-    }
-    callFlush(
-        source,
-        true,
-        _ -> {
-          barriers.add(new Barrier(lastNumber, onFlushed));
+  public void awaitSource(int source, Runnable onEnded) {
+    Runnable addBarrier =
+        () -> {
+          barriers.add(new Barrier(lastNumber, onEnded));
           runReachedBarriers();
-        },
-        () -> loop.schedule(TIMEOUT_NS, () -> awaitSource(source, onFlushed)));
+        };
+    callFlush(source, true, _ -> addBarrier.run(), addBarrier);
   }
 
   void close() {
@@ -102,10 +97,11 @@ public final class InboundFlush {
   }
 
   /**
-   * Returns whether in halves from a source that has answered may be of writes that it has lost.
+   * Returns the sources that have answered, and whose in halves may be of writes that they have
+   * lost.
    */
-  public boolean hasUnrepairedSource() {
-    return !unrepairedSources.isEmpty();
+  public BitSet getUnrepairedSources() {
+    return (BitSet) unrepairedSources.clone();
   }
 
   /**

@@ -9,6 +9,7 @@ import io.raftgraph.graph.state.SystemValue;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.raft.HistoryEpochs;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,6 +76,19 @@ public final class PeerHistories {
     return epoch > 0
         && HistoryEpochs.needsRepair(
             epoch, evaluator.getOverrideState().getRepairedEpoch(peerShard));
+  }
+
+  /**
+   * Returns those {@code peerShards} whose edges a repair after an override of either shard may
+   * rewrite.
+   */
+  public BitSet selectUnrepairedShards(BitSet peerShards) {
+    boolean isOwnRepairPending = evaluator.getOverrideState().isRepairPending();
+    BitSet shards = new BitSet();
+    peerShards.stream()
+        .filter(shard -> isOwnRepairPending || isRepairPending(shard))
+        .forEach(shards::set);
+    return shards;
   }
 
   /**

@@ -8,6 +8,7 @@ import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.shard.TaskGuard;
 import io.raftgraph.engine.shard.Waiter;
+import io.raftgraph.graph.state.OverrideState;
 import io.raftgraph.graph.store.EdgeCursor;
 import io.raftgraph.graph.store.EdgeDirection;
 import io.raftgraph.graph.store.RowCursor;
@@ -54,7 +55,7 @@ final class EdgePageCheck {
   private final EdgeCalls calls;
 
   /**
-   * In halves above the last received version, which a mirror of a concurrent history can lower. No
+   * In halves outside the bound of the last received version, which is of a concurrent history. No
    * deletion would cover them, so they count as mismatches.
    */
   private final List<EdgeHalf> uncoveredHalves = new ArrayList<>();
@@ -88,7 +89,6 @@ final class EdgePageCheck {
         });
     replicas.registerCallHandler(
         FIND_UNMATCHED, (replica, caller, input) -> findUnmatched(mirrors, replica, caller, input));
-    EdgeRewrites.install(replicas, mirrors);
   }
 
   private void startCheck() {
@@ -147,7 +147,8 @@ final class EdgePageCheck {
     int peerShard = leader.getState().getShardOf(row.neighbor());
     return row.direction() == EdgeDirection.IN
         && mirrors.getPeerHistories(leader).hasSwitched(peerShard)
-        && row.version() > leader.getState().getLink(peerShard).getReceivedVersion();
+        && !OverrideState.isVersionWithinBound(
+            row.version(), leader.getState().getLink(peerShard).getReceivedVersion());
   }
 
   private static void findUnmatched(

@@ -1,5 +1,6 @@
 package io.raftgraph.engine.verify;
 
+import io.raftgraph.engine.lifecycle.Deletions;
 import io.raftgraph.engine.mirror.InboundFlush;
 import io.raftgraph.engine.mirror.Mirrors;
 import io.raftgraph.engine.runtime.Caller;
@@ -18,15 +19,16 @@ import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
+import io.raftgraph.raft.HistoryEpochs;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * Repairs mismatched edges from one source shard to one target shard. A rewritten edge has a new
@@ -49,8 +51,8 @@ final class EdgeRewrites {
   static final MessageType REWRITE_EDGES = new MessageType(74);
 
   /**
-   * To the target's shard. Request: that epoch, then the halves. Reply: a {@link TargetState} for
-   * each.
+   * To the target's shard. Request: the source's history number, that epoch, then the halves.
+   * Reply: a {@link TargetState} for each.
    */
   private static final MessageType CHECK_TARGETS = new MessageType(75);
 
@@ -69,6 +71,7 @@ final class EdgeRewrites {
   private record ShardPair(int source, int target) {}
 
   private final Mirrors mirrors;
+  private final Deletions deletions;
   private final Replica leader;
   private final Caller caller;
   private final long term;
@@ -77,8 +80,10 @@ final class EdgeRewrites {
   private final int targetShard;
   private final Runnable releaseLock;
 
-  private EdgeRewrites(Mirrors mirrors, Replica leader, Caller caller, WireReader request) {
+  private EdgeRewrites(
+      Mirrors mirrors, Deletions deletions, Replica leader, Caller caller, WireReader request) {
     this.mirrors = mirrors;
+    this.deletions = deletions;
     this.leader = leader;
     this.caller = caller;
     term = leader.getTerm();
@@ -88,15 +93,16 @@ final class EdgeRewrites {
     releaseLock = mirrors.getFlushLocks(leader).acquireLock(targetShard);
   }
 
-  static void install(Replicas replicas, Mirrors mirrors) {
+  static void install(Replicas replicas, Mirrors mirrors, Deletions deletions) {
     LeaderCalls.register(
         replicas,
         REWRITE_EDGES,
-        (leader, caller, input) -> new EdgeRewrites(mirrors, leader, caller, input).callTarget());
+        (leader, caller, input) ->
+            new EdgeRewrites(mirrors, deletions, leader, caller, input).callTarget());
     LeaderCalls.register(
         replicas,
         CHECK_TARGETS,
-        (leader, caller, input) -> checkTargets(mirrors, leader, caller, input));
+        (leader, caller, input) -> checkTargets(mirrors, deletions, leader, caller, input));
   }
 
   /** Returns one {@link #REWRITE_EDGES} request per pair of shards. */
@@ -120,7 +126,12 @@ final class EdgeRewrites {
   private void callTarget() {
     ShardCall call =
         ShardCall.of(
-            output -> EdgeCalls.encodeHalves(halves, output.writeVarint(repairedEpoch)),
+            output ->
+                EdgeCalls.encodeHalves(
+                    halves,
+                    output
+                        .writeVarint(HistoryEpochs.getHistoryNumber(term))
+                        .writeVarint(repairedEpoch)),
             this::onTargetsChecked,
             error -> {
               releaseLock.run();
@@ -132,17 +143,18 @@ final class EdgeRewrites {
   }
 
   private static void checkTargets(
-      Mirrors mirrors, Replica leader, Caller caller, WireReader input) {
+      Mirrors mirrors, Deletions deletions, Replica leader, Caller caller, WireReader input) {
     Evaluator evaluator = leader.getEvaluator();
+    long sourceHistory = input.readVarint();
     // The mirror of each out half has created its target vertex. Unless this shard has lost writes
     // since the sender's last repair, only a delete_vertex has removed that vertex.
     boolean isIntact = evaluator.getOverrideState().getEpoch() == input.readVarint32();
     List<EdgeHalf> halves = EdgeCalls.decodeHalves(input);
-    Set<Slice> verticesBeingDeleted = drainDeletions(leader, halves.stream().map(EdgeHalf::target));
+    Set<EdgeHalf> halvesBeingDeleted = drainDeletions(deletions, leader, halves, EdgeDirection.IN);
     WireWriter states = new WireWriter();
     List<Slice> deferredTargets = new ArrayList<>();
     for (EdgeHalf half : halves) {
-      if (verticesBeingDeleted.contains(half.target())) {
+      if (halvesBeingDeleted.contains(half)) {
         states.writeByte(TargetState.BEING_DELETED.ordinal());
         continue;
       }
@@ -152,13 +164,15 @@ final class EdgeRewrites {
       deferredTargets.add(half.target());
     }
 
+    // Later leaders must also know that this repair is pending.
+    int sourceShard = leader.getState().getShardOf(halves.getFirst().source());
+    mirrors.getPeerHistories(leader).observeHistory(sourceShard, sourceHistory);
+
     // A deletion whose flush has ended may still wait for a writable leader, in the same queue.
     Waiter resumeDeletions = Waiter.of(evaluator.deferDeletions(deferredTargets), () -> {});
     mirrors
         .getInboundFlush(leader)
-        .awaitSource(
-            leader.getState().getShardOf(halves.getFirst().source()),
-            () -> leader.awaitWritable(resumeDeletions));
+        .awaitSource(sourceShard, () -> leader.awaitWritable(resumeDeletions));
 
     // The commit proves that the deletes are saved, and that this replica still leads.
     evaluator.openEntry();
@@ -178,11 +192,11 @@ final class EdgeRewrites {
       caller.redirect();
       return;
     }
-    Set<Slice> verticesBeingDeleted = drainDeletions(leader, halves.stream().map(EdgeHalf::source));
+    Set<EdgeHalf> halvesBeingDeleted = drainDeletions(deletions, leader, halves, EdgeDirection.OUT);
     boolean hasSkippedEdge = false;
     for (EdgeHalf half : halves) {
       TargetState target = TargetState.values()[targetStates.readByte()];
-      if (target == TargetState.BEING_DELETED || verticesBeingDeleted.contains(half.source())) {
+      if (target == TargetState.BEING_DELETED || halvesBeingDeleted.contains(half)) {
         hasSkippedEdge = true;
       } else if (target == TargetState.DELETED) {
         leader.getEvaluator().repairEdgeToDeletedVertex(half.toMutation());
@@ -206,22 +220,35 @@ final class EdgeRewrites {
   }
 
   /**
-   * Returns those {@code vertices} that have a running deletion, and defers their new ones, which
-   * could otherwise overlap indefinitely.
+   * Returns those {@code halves} whose edge a running deletion may select in {@code direction}.
+   * Defers new deletions of their vertices, which could otherwise overlap indefinitely, unless the
+   * running one waits for a blocked shard.
    */
-  private static Set<Slice> drainDeletions(Replica leader, Stream<Slice> vertices) {
+  private static Set<EdgeHalf> drainDeletions(
+      Deletions deletions, Replica leader, List<EdgeHalf> halves, EdgeDirection direction) {
     Evaluator evaluator = leader.getEvaluator();
-    Set<Slice> candidates = vertices.collect(Collectors.toSet());
-    Set<Slice> verticesBeingDeleted =
-        evaluator.listSystemValues(Deletion.KEY_PREFIX).values().stream()
-            .map(value -> Deletion.decode(value.bytes()).getVertex())
-            .filter(candidates::contains)
-            .collect(Collectors.toSet());
-    if (!verticesBeingDeleted.isEmpty()) {
-      leader
-          .getLoop()
-          .schedule(DEFERRAL_NS, evaluator.deferDeletions(List.copyOf(verticesBeingDeleted)));
+    Map<Slice, List<EdgeHalf>> halvesByVertex =
+        halves.stream()
+            .collect(
+                Collectors.groupingBy(
+                    half -> direction == EdgeDirection.OUT ? half.source() : half.target()));
+    Set<String> suspendedKeys = deletions.getSuspendedKeys(leader);
+    Set<EdgeHalf> halvesBeingDeleted = new HashSet<>();
+    List<Slice> deferredVertices = new ArrayList<>();
+    for (var entry : evaluator.listSystemValues(Deletion.KEY_PREFIX).entrySet()) {
+      Deletion deletion = Deletion.decode(entry.getValue().bytes());
+      List<EdgeHalf> selectedHalves =
+          halvesByVertex.getOrDefault(deletion.getVertex(), List.of()).stream()
+              .filter(half -> deletion.selectsList(direction, half.label()))
+              .toList();
+      halvesBeingDeleted.addAll(selectedHalves);
+      if (!selectedHalves.isEmpty() && !suspendedKeys.contains(entry.getKey())) {
+        deferredVertices.add(deletion.getVertex());
+      }
     }
-    return verticesBeingDeleted;
+    if (!deferredVertices.isEmpty()) {
+      leader.getLoop().schedule(DEFERRAL_NS, evaluator.deferDeletions(deferredVertices));
+    }
+    return halvesBeingDeleted;
   }
 }

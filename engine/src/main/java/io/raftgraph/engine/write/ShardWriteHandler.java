@@ -16,12 +16,14 @@ import io.raftgraph.graph.mutation.MutationView;
 import io.raftgraph.graph.outcome.RequestIdentity;
 import io.raftgraph.graph.outcome.RequestKey;
 import io.raftgraph.graph.outcome.RequestOutcome;
+import io.raftgraph.graph.state.FlushResult;
 import io.raftgraph.graph.state.MutationSummary;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.storage.file.CorruptFileException;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -76,7 +78,9 @@ final class ShardWriteHandler {
                         caller.redirect();
                         return;
                       }
-                      leader.getEvaluator().setUnflushedShards(unflushedShards);
+                      leader
+                          .getEvaluator()
+                          .setFlushResult(createFlushResult(leader, unflushedShards));
                       handlePart(leader, caller, copy, true);
                     },
                     leader,
@@ -124,7 +128,8 @@ final class ShardWriteHandler {
         return;
       }
       window.extendForFutureAttempt(leader, isAgeUnknown ? 0 : sentAttemptTimeMs);
-      boolean awaitsRepair = isFlushed && needsRepair(leader, summary);
+      // An in half that is restored after a deletion would recreate its vertex.
+      boolean awaitsRepair = isFlushed && mirrors.getInboundFlush(leader).hasRepairingSource();
       outcome = awaitsRepair ? null : evaluateRequest(leader, identity, request);
     }
     if (outcome == null) {
@@ -136,14 +141,11 @@ final class ShardWriteHandler {
             leader, sender, caller, identity, outcome, summary, deadlineNs, deletions));
   }
 
-  /**
-   * An in half that is restored after a deletion would recreate its vertex, and one with the
-   * timestamp of a lost write would be selected wrongly.
-   */
-  private boolean needsRepair(Replica leader, MutationSummary summary) {
-    InboundFlush flush = mirrors.getInboundFlush(leader);
-    return flush.hasRepairingSource()
-        || (flush.hasUnrepairedSource() && summary.deletesInEdgesByTime());
+  private FlushResult createFlushResult(Replica leader, BitSet unflushedShards) {
+    return new FlushResult(
+        unflushedShards,
+        mirrors.getPeerHistories(leader).selectUnrepairedShards(unflushedShards),
+        mirrors.getInboundFlush(leader).getUnrepairedSources());
   }
 
   /** Commits the refusal first, so that it also holds for an attempt whose claim was skipped. */

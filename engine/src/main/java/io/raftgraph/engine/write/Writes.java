@@ -66,7 +66,7 @@ public final class Writes {
 
   private Writes() {}
 
-  public static void install(
+  public static Deletions install(
       EngineLoop loop,
       Replicas replicas,
       ClusterClock clock,
@@ -97,5 +97,6 @@ public final class Writes {
     LeaderCalls.register(replicas, SHARD_WRITE, writeHandler::handleCall);
     LeaderCalls.register(replicas, ClaimHandler.CLAIM_ID, claimHandler::handleClaim);
     LeaderCalls.register(replicas, ClaimHandler.CLAIM_AND_WRITE, claimHandler::handleClaimAndWrite);
+    return deletions;
   }
 }

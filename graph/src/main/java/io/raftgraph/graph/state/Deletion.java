@@ -3,6 +3,7 @@ package io.raftgraph.graph.state;
 import static java.util.Objects.requireNonNull;
 
 import io.raftgraph.graph.outcome.RequestKey;
+import io.raftgraph.graph.store.EdgeDirection;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.v1.Change.Cause;
 import io.raftgraph.protocol.v1.DeleteEdges;
@@ -75,7 +76,12 @@ public final class Deletion {
 
   /** Returns whether an edge from {@code sourceShard} had {@code version} at the start. */
   public boolean includesVersion(int sourceShard, long version) {
-    return version <= lastVersions[sourceShard];
+    return OverrideState.isVersionWithinBound(version, lastVersions[sourceShard]);
+  }
+
+  /** Returns whether the selector matches {@code direction} and {@code label}, at any timestamp. */
+  public boolean selectsList(EdgeDirection direction, Slice label) {
+    return SelectedEdgeCursor.selectsList(selector, selector.getLabelsList(), direction, label);
   }
 
   /** Returns the source shards whose mirrors of earlier writes may arrive after the start. */

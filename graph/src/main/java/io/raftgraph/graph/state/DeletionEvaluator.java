@@ -26,6 +26,9 @@ import java.util.Set;
  * until all its mutations have succeeded.
  */
 final class DeletionEvaluator {
+  /** A request with more in halves than this is assumed to have one from an unrepaired shard. */
+  private static final int MAX_CHECKED_HALVES = 1 << 16;
+
   private final ShardState state;
   private final Evaluator evaluator;
   private final PendingGraph graph;
@@ -39,7 +42,8 @@ final class DeletionEvaluator {
   /** The number of running repairs of in edges, by vertex. */
   private final Map<Slice, Integer> repairCounts = new HashMap<>();
 
-  private BitSet unflushedShards = new BitSet();
+  private FlushResult flush = new FlushResult(new BitSet(), new BitSet(), new BitSet());
+  private int checkedHalfCount;
   private int stagedBytes;
   private long runningBytes;
 
@@ -52,9 +56,10 @@ final class DeletionEvaluator {
         .forEach((key, value) -> addRunning(key, value.bytes()));
   }
 
-  /** See {@link Evaluator#setUnflushedShards}. */
-  void setUnflushedShards(BitSet shards) {
-    unflushedShards = shards;
+  /** See {@link Evaluator#setFlushResult}. */
+  void setFlushResult(FlushResult result) {
+    flush = result;
+    checkedHalfCount = 0;
   }
 
   /** See {@link Evaluator#deferDeletions}. */
@@ -104,13 +109,17 @@ final class DeletionEvaluator {
     }
     boolean includesVertex = mutation.kind == Mutation.KindCase.DELETE_VERTEX;
     DeleteEdges selector = mutation.parseSelector();
+    if (needsRepair(selector)) {
+      throw new RejectedException(Rejection.DELETION_IN_PROGRESS);
+    }
     if (!graph.hasEdges(selector)) {
       return false;
     }
     long[] lastVersions = new long[state.getShardCount()];
     Arrays.setAll(lastVersions, evaluator::getReceivedVersion);
     if (selector.getErase() && selector.getDirection() != DeleteEdges.Direction.OUT) {
-      unflushedShards.stream().forEach(shard -> lastVersions[shard] = Deletion.UNKNOWN_VERSION);
+      flush.unflushedShards().stream()
+          .forEach(shard -> lastVersions[shard] = Deletion.UNKNOWN_VERSION);
     }
     lastVersions[state.getShard()] = evaluator.getNextVersion() - 1;
     stagedDeletions.add(Deletion.encode(selector, includesVertex, lastVersions));
@@ -119,6 +128,31 @@ final class DeletionEvaluator {
       stagedVertices.add(mutation.vertex.copy());
     }
     return true;
+  }
+
+  /**
+   * Returns whether {@code selector} could select an in half by the timestamp of a lost write, or
+   * take an undelivered rewrite for a later put. An erasure has no bound for an unflushed shard.
+   */
+  private boolean needsRepair(DeleteEdges selector) {
+    if (selector.getDirection() == DeleteEdges.Direction.OUT) {
+      return false;
+    }
+    if (!selector.getErase() && hasInHalfFrom(selector, flush.rewritingShards())) {
+      return true;
+    }
+    return (selector.hasFromMs() || selector.hasToMs())
+        && hasInHalfFrom(
+            selector.toBuilder().clearFromMs().clearToMs().build(), flush.unrepairedShards());
+  }
+
+  private boolean hasInHalfFrom(DeleteEdges selector, BitSet sourceShards) {
+    return !sourceShards.isEmpty()
+        && graph.hasEdges(
+            selector.toBuilder().setDirection(DeleteEdges.Direction.IN).build(),
+            source ->
+                ++checkedHalfCount > MAX_CHECKED_HALVES
+                    || sourceShards.get(state.getShardOf(source)));
   }
 
   boolean isStaged(Slice vertex) {

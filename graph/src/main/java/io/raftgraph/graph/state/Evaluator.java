@@ -231,9 +231,9 @@ public final class Evaluator {
     }
   }
 
-  /** Tells the next erasures which shards may still hold mirrors of saved writes for this one. */
-  public void setUnflushedShards(BitSet shards) {
-    deletions.setUnflushedShards(shards);
+  /** Sets the state of the source shards for the deletions of the next request. */
+  public void setFlushResult(FlushResult result) {
+    deletions.setFlushResult(result);
   }
 
   /**

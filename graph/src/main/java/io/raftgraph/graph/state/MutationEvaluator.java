@@ -68,7 +68,7 @@ final class MutationEvaluator {
     Element edge = findEdge(delete);
     long version = edge == null ? 0 : edge.version;
     if (mayHalvesDiffer
-        ? version <= delete.expectedVersion
+        ? OverrideState.isVersionWithinBound(version, delete.expectedVersion)
         : edge != null && version == delete.expectedVersion) {
       appendEdgeChange(delete, edge, null, edge == null ? 0 : edge.timestampMs);
     }

@@ -45,12 +45,6 @@ public record MutationSummary(
         .collect(Collectors.toSet());
   }
 
-  public boolean deletesInEdgesByTime() {
-    return deletionSelectors.stream()
-        .filter(selector -> selector.getDirection() != DeleteEdges.Direction.OUT)
-        .anyMatch(selector -> selector.hasFromMs() || selector.hasToMs());
-  }
-
   public boolean deletesInEdges() {
     return hasDeletion()
         && deletionSelectors.stream()

@@ -15,6 +15,9 @@ public final class OverrideState {
    */
   private static final int VERSION_EPOCH_SHIFT = 38;
 
+  /** As in the Raft module, on which this one does not depend. */
+  private static final int EPOCHS_PER_GENERATION = 128;
+
   /**
    * Followed by a shard number. Holds that shard's epoch at the start of the last complete repair.
    */
@@ -43,6 +46,19 @@ public final class OverrideState {
     this.evaluator = evaluator;
     this.shard = shard;
     this.epoch = epoch;
+  }
+
+  /**
+   * Returns whether {@code version} was assigned no later than {@code bound}. The epochs of one
+   * generation belong to concurrent overrides, so a lower one among them may be the later one.
+   */
+  public static boolean isVersionWithinBound(long version, long bound) {
+    long versionEpoch = version >>> VERSION_EPOCH_SHIFT;
+    long boundEpoch = bound >>> VERSION_EPOCH_SHIFT;
+    return versionEpoch == boundEpoch
+        ? version <= bound
+        : Math.ceilDiv(versionEpoch, EPOCHS_PER_GENERATION)
+            < Math.ceilDiv(boundEpoch, EPOCHS_PER_GENERATION);
   }
 
   public int getEpoch() {

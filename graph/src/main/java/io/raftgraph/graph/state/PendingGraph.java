@@ -12,6 +12,7 @@ import io.raftgraph.graph.store.VertexCursor;
 import io.raftgraph.protocol.v1.Change.Cause;
 import io.raftgraph.protocol.v1.Change.Operation;
 import io.raftgraph.protocol.v1.DeleteEdges;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The graph as it will be once a leader's pending changes are applied. */
@@ -110,10 +111,18 @@ final class PendingGraph {
 
   /** Returns whether {@code selector} matches an edge. The cost follows the pending changes. */
   boolean hasEdges(DeleteEdges selector) {
+    return hasEdges(selector, _ -> true);
+  }
+
+  /** Like {@link #hasEdges(DeleteEdges)}, for the neighbors that {@code neighborFilter} accepts. */
+  boolean hasEdges(DeleteEdges selector, Predicate<Slice> neighborFilter) {
     SelectedEdgeCursor cursor = new SelectedEdgeCursor(applied, selector);
     readBytes += (long) LIST_BYTES * cursor.getListCount();
     while (cursor.next()) {
       EdgeCursor edge = cursor.edge();
+      if (!neighborFilter.test(edge.neighbor())) {
+        continue;
+      }
       if (!findPendingEdge(
           cursor.vertex(), cursor.direction(), cursor.label(), edge.neighbor(), edge.key())) {
         return true;
@@ -129,7 +138,8 @@ final class PendingGraph {
       if (cursor.selects(put.decode(changes.getChange(sequence)))
           && findPendingEdge(
               put.getOwner(), put.getDirection(), put.label, put.getNeighbor(), put.key)
-          && pending.sequence == sequence) {
+          && pending.sequence == sequence
+          && neighborFilter.test(put.getNeighbor())) {
         return true;
       }
     }

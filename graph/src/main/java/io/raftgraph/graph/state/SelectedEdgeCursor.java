@@ -120,7 +120,7 @@ public final class SelectedEdgeCursor {
         .toList();
   }
 
-  private static boolean selectsList(
+  static boolean selectsList(
       DeleteEdges selector, Collection<String> labels, EdgeDirection direction, Slice label) {
     DeleteEdges.Direction excluded =
         direction == EdgeDirection.OUT ? DeleteEdges.Direction.IN : DeleteEdges.Direction.OUT;

@@ -36,6 +36,9 @@ final class OverrideChecker {
 
   private final Map<EdgeChange, Set<Origin>> originsByOutHalf = new HashMap<>();
 
+  /** The puts whose before-image is absent or differs from their after-image. */
+  private final Set<EdgeChange> outHalvesWithOtherImage = new HashSet<>();
+
   private final Set<EdgeChange> inHalves = new HashSet<>();
 
   private OverrideChecker(SimulatedCluster cluster) {
@@ -64,6 +67,9 @@ final class OverrideChecker {
           originsByOutHalf
               .computeIfAbsent(EdgeChange.of(change), _ -> new HashSet<>())
               .add(new Origin(entry.term(), isRewrite(change) ? change.getSequence() : 0));
+          if (!isRewrite(change)) {
+            outHalvesWithOtherImage.add(EdgeChange.of(change));
+          }
         }
         for (Property property : change.getAfter().getPropertiesList()) {
           if (property.getName().equals(Workload.WRITER_PROPERTY)
@@ -80,9 +86,15 @@ final class OverrideChecker {
   private void checkInHalves(List<Entry> history) {
     Map<EdgeChange, Integer> counts = new HashMap<>();
     List<Change> changes = selectChanges(history, OverrideChecker::isInHalf);
+    Map<Edge, Change> lastChangesByEdge = new HashMap<>();
     for (int index = 0; index < changes.size(); index++) {
       Change change = changes.get(index);
-      if (index + 1 < changes.size() && isErasureOfStaleHalf(change, changes.get(index + 1))) {
+      Change previous =
+          lastChangesByEdge.put(
+              change.getEdge().toBuilder().clearVersion().clearTimestampMs().build(), change);
+      if (previous != null
+          && index + 1 < changes.size()
+          && isErasureOfStaleHalf(previous, change, changes.get(index + 1))) {
         continue;
       }
       EdgeChange half = EdgeChange.of(change);
@@ -121,14 +133,24 @@ final class OverrideChecker {
         && change.getBefore().equals(change.getAfter());
   }
 
-  /** Such a delete has no out half. It belongs to the put that follows it, which is checked. */
-  private boolean isErasureOfStaleHalf(Change change, Change next) {
+  /**
+   * Such a delete has no out half. It removes the properties that {@code previous} has put, and
+   * belongs to the put {@code next}, which is checked.
+   */
+  private boolean isErasureOfStaleHalf(Change previous, Change change, Change next) {
     Edge expectedEdge =
         next.getEdge().toBuilder()
             .setVersion(next.getEdge().getVersion() - 1)
             .setTimestampMs(change.getEdge().getTimestampMs())
             .build();
     return change.getCause() == Change.Cause.ERASURE
+        && previous.getAfter().getPropertiesCount() > 0
+        && previous.getEdge().getTimestampMs() == change.getEdge().getTimestampMs()
+        && (!previous.getAfter().equals(next.getAfter())
+            || outHalvesWithOtherImage.contains(EdgeChange.of(next)))
+        && !change.hasBefore()
+        && !change.hasAfter()
+        && !next.hasBefore()
         && next.hasAfter()
         && change.getEdge().equals(expectedEdge)
         && !originsByOutHalf.containsKey(EdgeChange.of(change));

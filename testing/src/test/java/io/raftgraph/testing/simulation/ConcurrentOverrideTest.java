@@ -14,11 +14,13 @@ import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Waiter;
 import io.raftgraph.graph.state.MirrorBatchHeader;
+import io.raftgraph.graph.state.OverrideState;
 import io.raftgraph.graph.store.EdgeDirection;
 import io.raftgraph.protocol.v1.Change;
 import io.raftgraph.protocol.v1.Consistency;
 import io.raftgraph.protocol.v1.GetRequest;
 import io.raftgraph.protocol.v1.GetResponse;
+import io.raftgraph.protocol.v1.Mutation;
 import io.raftgraph.protocol.v1.VerifyEdgesRequest;
 import io.raftgraph.protocol.v1.VerifyEdgesResponse;
 import io.raftgraph.protocol.v1.WriteResponse;
@@ -100,6 +102,51 @@ final class ConcurrentOverrideTest {
 
     assertThat(countEdges(0, EdgeDirection.OUT)).isZero();
     assertThat(countEdges(targetShard, EdgeDirection.IN)).isZero();
+  }
+
+  @Test
+  @ExpectedFailure("the edges of a returning override recreate a vertex that was erased meanwhile")
+  void returningOverrideDoesNotRecreateAnErasedVertex() {
+    int targetShard = overrideWhileFirstSurvivorIsDown();
+    cluster.runFor(PHASE_DURATION);
+    eraseVertex(SECOND_SURVIVOR_ID, targetShard);
+    waitForFirstHistory();
+    cluster.runFor(PHASE_DURATION.multipliedBy(2));
+
+    assertThat(countEdges(targetShard, EdgeDirection.IN)).as("in halves").isZero();
+  }
+
+  @Test
+  void versionBoundsAndRaftAgreeOnGenerations() {
+    for (int epoch = 0; epoch < 1000; epoch++) {
+      long history = HistoryEpochs.getHistoryNumber(HistoryEpochs.getFirstTerm(epoch));
+      long nextHistory = HistoryEpochs.getHistoryNumber(HistoryEpochs.getFirstTerm(epoch + 1));
+
+      assertThat(OverrideState.isVersionWithinBound((long) epoch << 38, (epoch + 1L) << 38))
+          .isEqualTo(HistoryEpochs.compareGenerations(history, nextHistory) < 0);
+    }
+  }
+
+  /** A third shard without a majority keeps the deletion running during the switch. */
+  @Test
+  void deletionThatSpansASwitchToALowerEpochKeepsALaterPut() {
+    int intactShard = findIntactShard();
+    int failedShard = findShard(true);
+    putEdge(FIRST_SURVIVOR_ID, failedShard, intactShard);
+    Mutation delete = Mutations.deleteVertex(BlockingCluster.findVertex("account", intactShard));
+    overrideWithLowerEpoch(
+        () -> {
+          putEdge(FIRST_SURVIVOR_ID, 0, intactShard);
+          var _ = cluster.send(FIRST_SURVIVOR_ID, Mutations.createRequest(delete));
+        });
+    putEdge(SECOND_SURVIVOR_ID, 0, intactShard, "new");
+
+    cluster.forceLeader(SECOND_SURVIVOR_ID, failedShard);
+    cluster.runFor(PHASE_DURATION.multipliedBy(2));
+
+    assertThat(countEdges(failedShard, EdgeDirection.OUT)).as("earlier edges").isZero();
+    assertThat(countEdges(0, EdgeDirection.OUT)).as("later edges").isOne();
+    assertThat(countEdges(intactShard, EdgeDirection.IN)).as("in halves").isOne();
   }
 
   @Test
@@ -399,9 +446,13 @@ final class ConcurrentOverrideTest {
   }
 
   private int findIntactShard() {
+    return findShard(false);
+  }
+
+  private int findShard(boolean isOnLostNode) {
     Topology topology = cluster.cluster.findNewestTopology().orElseThrow();
     return IntStream.range(1, BlockingCluster.SHARD_COUNT)
-        .filter(shard -> !topology.getReplicaNodes(shard).contains(findLostNode()))
+        .filter(shard -> topology.getReplicaNodes(shard).contains(findLostNode()) == isOnLostNode)
         .findFirst()
         .orElseThrow();
   }

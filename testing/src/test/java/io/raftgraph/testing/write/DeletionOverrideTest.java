@@ -427,15 +427,29 @@ final class DeletionOverrideTest {
     checkRepairDuringDeletes(TARGET);
   }
 
-  /** The deletes select other edges of {@code vertex} than the one whose in half is lost. */
+  @Test
+  void overlappingDeletesOfAllLabelsDoNotStarveTheRepair() {
+    checkRepairDuringDeletes(
+        DeleteEdges.newBuilder().setVertex(SOURCE).setFromMs(cluster.getTrueTimeMs()));
+  }
+
   private void checkRepairDuringDeletes(VertexId vertex) {
-    isolateSurvivor();
-    putEdge(1, 1);
     DeleteEdges.Builder selector =
         DeleteEdges.newBuilder()
             .setVertex(vertex)
             .setDirection(DeleteEdges.Direction.OUT)
             .addLabels("viewed");
+    checkRepairDuringDeletes(selector);
+  }
+
+  /** {@code selector} matches other edges than the one whose in half is lost. */
+  private void checkRepairDuringDeletes(DeleteEdges.Builder selector) {
+    isolateSurvivor();
+    Mutation.Builder put =
+        Mutations.putEdge(SOURCE, "paid", TARGET, "", Map.of("amount", 1)).toBuilder();
+    put.getPutEdgeBuilder().setTimestampMs(1000);
+    writeMutation(1, put.build());
+    VertexId vertex = selector.getVertex();
     VertexId neighbor = findVertex("account", 2);
     overrideShard(TARGET_SHARD);
     IntStream.rangeClosed(1, BlockingCluster.NODE_COUNT)
