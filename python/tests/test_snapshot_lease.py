@@ -1,9 +1,10 @@
+import asyncio
 import time
 
 import pytest
 from local_cluster import TIMEOUT_MS, list_keys, run_cluster, write_vertices
 
-from raftgraph import Client, RaftGraphError
+from raftgraph import AsyncClient, Client, RaftGraphError
 
 LEASE_S = 4
 
@@ -42,3 +43,24 @@ def test_member_acknowledges_the_heartbeats_of_a_resumed_snapshot(tmp_path):
                 member.mark_handled()
             assert (first.type, last.type) == (first_type, "HEARTBEAT")
             assert client.describe_group(group="shops")["shards"][0]["token"] == last.token
+
+
+def test_removed_member_gets_no_buffered_snapshot_begin(tmp_path):
+    options = {"group": "index", "start": "SNAPSHOT", "follow": False}
+
+    async def list_types_after_pause(addresses):
+        async with (
+            AsyncClient(addresses, timeout_ms=TIMEOUT_MS) as client,
+            await client.start_consumer(**options) as member,
+        ):
+            assert (await anext(member)).type == "SNAPSHOT_BEGIN"
+            await asyncio.sleep(1)
+            # Blocks this loop until the other member has taken over and read all shards.
+            with Client(addresses, timeout_ms=TIMEOUT_MS) as other_client:
+                list(other_client.start_consumer(**options))
+            return [batch.type async for batch in member]
+
+    with run_cluster(tmp_path, "--nodes=1") as cluster:
+        types = asyncio.run(list_types_after_pause(cluster.get_addresses()))
+    assert "REVOKED" in types
+    assert "SNAPSHOT_BEGIN" not in types

@@ -1,6 +1,7 @@
 """The batches between a consumer's subscriptions and the application."""
 
 import asyncio
+import time
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -34,6 +35,8 @@ class Delivery:
     encoded_batch: bytes
     on_handled: Callable[[], None]
     is_revocation: bool = False
+    discard_if_stale: Callable[[], bool] | None = None
+    """Runs just before the delivery, and returns whether it discarded its shard's batches."""
 
     def decode_batch(self) -> Batch:
         fields = decode_message(StreamBatch.FromString(self.encoded_batch))
@@ -51,6 +54,8 @@ class DeliveryQueue:
         self._failure: BaseException | None = None
         self.current: Delivery | None = None
         self.ended = asyncio.Event()
+        self.session_deadline_s = time.monotonic()
+        """In a group, the time before which the session cannot have timed out."""
 
     def add_delivery(self, delivery: Delivery) -> None:
         if delivery.is_revocation:
@@ -74,6 +79,13 @@ class DeliveryQueue:
         self.ended.set()
         self._has_changed.set()
 
+    def _has_valid_delivery(self) -> bool:
+        while self._deliveries:
+            first = self._deliveries[0]
+            if not (first.discard_if_stale and first.discard_if_stale()):
+                return True
+        return False
+
     def raise_failure(self) -> None:
         if self._failure:
             raise self._failure
@@ -90,7 +102,7 @@ class DeliveryQueue:
         self.mark_handled(handled)
         # Heartbeats and acknowledgements must run even if the queue is never empty.
         await asyncio.sleep(0)
-        while not (self.current or self._deliveries or self.ended.is_set()):
+        while not (self.current or self.ended.is_set() or self._has_valid_delivery()):
             self._has_changed.clear()
             await self._has_changed.wait()
         if self.ended.is_set():

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import os
 import secrets
+import time
 from dataclasses import dataclass
 from typing import Any
 
@@ -54,7 +55,10 @@ class GroupMember:
         while True:
             subscriptions = [owned.subscription for owned in self._shards.values()]
             fenced = {(item.shard, item.epoch) for item in subscriptions if item.is_fenced}
+            join_time_s = time.monotonic()
             response = await self._join_group()
+            deadline_s = join_time_s + response.session_timeout_ms / 1000
+            self._context.queue.session_deadline_s = deadline_s
             self.joined.set()
             epochs = {assignment.shard: assignment.epoch for assignment in response.assignments}
             if not fenced.isdisjoint(epochs.items()):

@@ -32,6 +32,7 @@ _WINDOW_BYTES = 512 << 10
 _HEARTBEAT_PAUSE_FACTOR = 4
 _MAX_HEARTBEAT_PAUSE_S = 10
 _WARNING_FAILURE_COUNT = 10
+_MAX_CLAIM_AGE_S = 1.0
 _MIN_MOVE_INTERVAL_S = 1.0
 _MAX_MOVE_INTERVAL_S = 32.0
 _RENEWALS_PER_LEASE = 6
@@ -114,6 +115,8 @@ class Subscription:
         self.ended = asyncio.Event()
         self._context = context
         self._position = start
+        self._request_position = start
+        self._request_time_s = time.monotonic()
         self._sequence: int | None = None
         self._handled_sequence = -1
         self._is_in_snapshot = False
@@ -166,6 +169,7 @@ class Subscription:
     async def _read_replica(self, node: int) -> int:
         """Returns the node on which to continue, or 0 at the end of the stream."""
         fields = {"shard": self.shard, "epoch": self.epoch, **self._position}
+        self._request_position, self._request_time_s = self._position, time.monotonic()
         request = encode_message(SubscribeRequest.DESCRIPTOR, fields)
         request.MergeFrom(self._context.template)
         call = self._context.calls.get_call(node)
@@ -220,9 +224,24 @@ class Subscription:
             lease_ms,
             time.monotonic(),
         )
-        delivery = Delivery(self.shard, encoded_batch, on_handled)
+        needs_owner = self.epoch and batch.type == StreamBatch.SNAPSHOT_BEGIN
+        check = self._resubscribe_if_stale if needs_owner else None
+        delivery = Delivery(self.shard, encoded_batch, on_handled, discard_if_stale=check)
         self._queue_delivery(delivery, batch.type == StreamBatch.HEARTBEAT)
         self.positioned.set()
+
+    def _resubscribe_if_stale(self) -> bool:
+        """A member that may have lost this shard must not discard its next owner's state at
+        SNAPSHOT_BEGIN. A recent claim suffices too, because the coordinator may be down.
+        """
+        claim_deadline_s = self._request_time_s + _MAX_CLAIM_AGE_S
+        if time.monotonic() < max(self._context.queue.session_deadline_s, claim_deadline_s):
+            return False
+        self.stop()
+        self._position, self._sequence, self._last_heartbeat = self._request_position, None, None
+        self._unhandled_bytes = self._leased_batch_count = 0
+        self._task = self._context.tasks.start_task(self._follow_shard())
+        return True
 
     def _queue_delivery(self, delivery: Delivery, is_heartbeat: bool) -> None:
         """A heartbeat replaces the preceding one, or a slow application would fall behind."""

@@ -102,7 +102,7 @@ final class GroupPositions {
                   && (stored.start().getFrom() != SubscribeRequest.From.LATEST
                       || argument.getToken().isEmpty());
           case INITIALIZE -> !stored.start().getToken().isEmpty();
-          case ACKNOWLEDGE -> isBefore(argument, stored.start());
+          case ACKNOWLEDGE -> isBefore(replica, argument, stored.start());
           case READ, RESET, DELETE -> false;
         };
     SubscribeRequest start = keepsPosition ? stored.start() : argument;
@@ -117,21 +117,30 @@ final class GroupPositions {
   }
 
   /** Detects an acknowledgement that was delayed past a later one. */
-  private static boolean isBefore(SubscribeRequest acknowledged, SubscribeRequest stored) {
+  private static boolean isBefore(
+      Replica replica, SubscribeRequest acknowledged, SubscribeRequest stored) {
     if (stored.getToken().isEmpty()) {
       return false;
     }
     ResumeToken newToken = ResumeToken.decode(acknowledged.getToken());
     ResumeToken storedToken = ResumeToken.decode(stored.getToken());
     return newToken.historyId() == storedToken.historyId()
-        && !isOtherSnapshot(newToken, storedToken)
+        && !isOtherSnapshot(replica, newToken, storedToken)
         && TOKEN_ORDER.compare(newToken, storedToken) < 0;
   }
 
   /** A bootstrap that starts again has another pin, and replaces the former one at any position. */
-  private static boolean isOtherSnapshot(ResumeToken acknowledged, ResumeToken stored) {
+  private static boolean isOtherSnapshot(
+      Replica replica, ResumeToken acknowledged, ResumeToken stored) {
     long pinId = PinLease.getPinId(acknowledged);
-    return pinId != 0 && stored.isInSnapshot() && pinId != PinLease.getPinId(stored);
+    long storedPinId = PinLease.getPinId(stored);
+    // While the stored snapshot exists, a token after the rows may be a late one that would skip
+    // them.
+    return pinId != 0
+        && stored.isInSnapshot()
+        && pinId != storedPinId
+        && (acknowledged.isInSnapshot()
+            || replica.getEvaluator().getSystemValue(SnapshotPin.createKey(storedPinId)) == null);
   }
 
   private static StoredPosition decodePosition(@Nullable SystemValue value) {

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * Compares consecutive descriptions of one consumer group, to find stalled members and growing lag.
@@ -39,7 +40,18 @@ final class GroupProgress {
   /** {@code hasEnded} tells whether a shard's owner has read all that it is going to read. */
   void addSample(
       DescribeGroupResponse sample, Predicate<DescribeGroupResponse.Shard> hasEnded, long nowNs) {
+    Map<String, Boolean> hasWorkByOwner =
+        sample.getShardsList().stream()
+            .filter(hasEnded.negate())
+            .collect(
+                Collectors.toMap(
+                    DescribeGroupResponse.Shard::getOwner,
+                    GroupProgress::hasPendingWork,
+                    Boolean::logicalOr));
     for (DescribeGroupResponse.Shard shard : sample.getShardsList()) {
+      // Unless its other shards have work, only the ended ones can show that an owner is blocked.
+      boolean isExempt =
+          hasEnded.test(shard) && hasWorkByOwner.getOrDefault(shard.getOwner(), true);
       if (hasAcknowledged(shard)) {
         acknowledgementTimesNs.put(shard.getOwner(), nowNs);
       }
@@ -47,7 +59,7 @@ final class GroupProgress {
         doublingCountsByShard.remove(shard.getShard());
       }
       Wait wait = waitsByShard.get(shard.getShard());
-      if (shard.getOwner().isEmpty() || !hasPendingWork(shard) || hasEnded.test(shard)) {
+      if (shard.getOwner().isEmpty() || !hasPendingWork(shard) || isExempt) {
         waitsByShard.remove(shard.getShard());
       } else if (wait == null
           || wait.epoch() != shard.getEpoch()

@@ -19,6 +19,7 @@ class GroupProgressTest {
   private final DescribeGroupResponse.Builder group =
       DescribeGroupResponse.newBuilder().addMembers("owner").addMembers("other");
   private int nowSeconds;
+  private int endedShard = -1;
 
   @BeforeEach
   void addLaggingShards() {
@@ -33,6 +34,22 @@ class GroupProgressTest {
   void memberThatAcknowledgesNothingStallsAtTheTimeout() {
     assertThat(sampleAfter(TIMEOUT_SECONDS - 1)).isEmpty();
     assertThat(sampleAfter(1)).containsExactly("owner");
+  }
+
+  @Test
+  void endedShardCountsIfItsOwnerIsBlockedWithoutOtherWork() {
+    endedShard = 0;
+    List.of(1, 2, 3).forEach(shard -> group.getShardsBuilder(shard).clearLagChanges());
+    assertThat(sampleAfter(TIMEOUT_SECONDS)).containsExactly("owner");
+  }
+
+  @Test
+  void endedShardDoesNotCountWhileItsOwnerWorksOnOthers() {
+    endedShard = 0;
+    for (int count = 0; count < 10; count++) {
+      List.of(1, 2, 3).forEach(this::acknowledgeShard);
+      assertThat(sampleAfter(TIMEOUT_SECONDS / 3)).isEmpty();
+    }
   }
 
   @Test
@@ -120,7 +137,7 @@ class GroupProgressTest {
   private List<String> sampleAfter(int seconds) {
     nowSeconds += seconds;
     long nowNs = TimeUnit.SECONDS.toNanos(nowSeconds);
-    progress.addSample(group.build(), _ -> false, nowNs);
+    progress.addSample(group.build(), shard -> shard.getShard() == endedShard, nowNs);
     return progress.findStalledMembers(nowNs);
   }
 }

@@ -169,8 +169,16 @@ class StreamPinTest {
             .getToken();
     streams.putVertex("later");
     var claim = createClaim("risk", streams.joinGroup("risk", "member", From.SNAPSHOT));
-    streams.acknowledgeToken(
-        claim, subscribeUntil(claim.clone(), StreamBatch.Type.SNAPSHOT_ROWS).getToken());
+    RecordingSubscriber member = subscribeUntil(claim.clone(), StreamBatch.Type.SNAPSHOT_ROWS);
+    streams.acknowledgeToken(claim, member.getToken());
+    if (type == StreamBatch.Type.SNAPSHOT_END) {
+      streams.acknowledgeToken(claim, olderToken);
+      assertThat(streams.describeGroup("risk").getShards(0).getToken())
+          .as("the token while its snapshot exists")
+          .isEqualTo(member.getToken());
+      member.disconnect();
+      streams.scheduler.runFor(4 * LEASE_NS);
+    }
 
     streams.acknowledgeToken(claim, olderToken);
 
