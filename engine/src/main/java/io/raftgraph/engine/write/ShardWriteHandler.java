@@ -106,6 +106,7 @@ final class ShardWriteHandler {
     MutationSummary summary = MutationSummary.read(mutations, mutation, leader.getState());
     MirrorSender sender = mirrors.getSender(leader);
 
+    window.extendForFutureAttempt(leader, isAgeUnknown ? 0 : sentAttemptTimeMs);
     RequestOutcome outcome = leader.getEvaluator().findOutcome(identity.key());
     if (outcome != null && outcome.identity().bodyHash() == identity.bodyHash()) {
       duplicateCounter.increment();
@@ -127,7 +128,6 @@ final class ShardWriteHandler {
         refuseFencedWriter(leader, caller);
         return;
       }
-      window.extendForFutureAttempt(leader, isAgeUnknown ? 0 : sentAttemptTimeMs);
       // An in half that is restored after a deletion would recreate its vertex.
       boolean awaitsRepair = isFlushed && mirrors.getInboundFlush(leader).hasRepairingSource();
       outcome = awaitsRepair ? null : evaluateRequest(leader, identity, request);

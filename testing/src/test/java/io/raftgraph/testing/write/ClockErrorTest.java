@@ -243,6 +243,21 @@ final class ClockErrorTest {
   }
 
   @Test
+  void refusalOfAReusedIdOutlastsItsFutureAttemptTime() {
+    cluster.runFor(RESTART_TIME);
+    WriteRequest reuse =
+        createPayment("other").toBuilder()
+            .setRequestId(sendStampedPayment().getRequestId())
+            .setFirstAttemptTimeMs(cluster.getTrueTimeMs() + 120_000)
+            .build();
+    for (int minuteCount : List.of(0, 6)) {
+      cluster.runFor(Duration.ofMinutes(minuteCount));
+      assertThatThrownBy(() -> cluster.call(reuse, WriteResponse.parser()))
+          .hasMessageStartingWith("REQUEST_ID_REUSED");
+    }
+  }
+
+  @Test
   void smallSkewDoesNotProlongALargeOne() {
     cluster.runFor(RESTART_TIME);
     sendStampedPayment("far ahead", 240_000);
