@@ -9,8 +9,10 @@ import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.graph.state.Deletion;
 import io.raftgraph.graph.state.ShardState;
 import io.raftgraph.graph.store.EdgeDirection;
+import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.protocol.v1.DeleteEdges;
 import io.raftgraph.protocol.v1.DeleteEdges.Direction;
+import io.raftgraph.protocol.v1.MembershipChange;
 import io.raftgraph.protocol.v1.Mutation;
 import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.protocol.v1.WriteRequest;
@@ -86,6 +88,10 @@ final class BlockedRepairTest {
 
   @Test
   void interruptedRewriteAdmitsDeletesThatDoNotNeedItsSource() {
+    // The survivor would otherwise take over this leadership, which ends any deferral.
+    MembershipChange.Builder change = MembershipChange.newBuilder();
+    change.getPreferLeaderBuilder().setShard(intactShard).setNode(clientNodeId);
+    cluster.call(clientNodeId, change.build(), ClusterMap.parser());
     isolateSourceLeaderAfterRewrite();
     putEdge(target, neighbor, 1);
 
