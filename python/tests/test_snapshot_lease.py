@@ -2,7 +2,7 @@ import asyncio
 import time
 
 import pytest
-from local_cluster import TIMEOUT_MS, list_keys, run_cluster, write_vertices
+from local_cluster import SHARD_COUNT, TIMEOUT_MS, list_keys, run_cluster, write_vertices
 
 from raftgraph import AsyncClient, Client, RaftGraphError
 
@@ -64,3 +64,26 @@ def test_removed_member_gets_no_buffered_snapshot_begin(tmp_path):
         types = asyncio.run(list_types_after_pause(cluster.get_addresses()))
     assert "REVOKED" in types
     assert "SNAPSHOT_BEGIN" not in types
+
+
+def test_stale_snapshot_begin_is_requested_again_after_a_reconnection(cluster):
+    async def read_snapshots():
+        async with (
+            AsyncClient(cluster.get_addresses(), timeout_ms=TIMEOUT_MS) as client,
+            await client.start_consumer(group="stale", start="SNAPSHOT", labels=["a"]) as member,
+        ):
+            state = member._session
+            begun_shards = {(await anext(member)).shard}
+            subscriptions = [owned.subscription for owned in state._member._shards.values()]
+            for subscription in subscriptions:
+                await subscription.positioned.wait()
+                subscription._task.cancel()
+                subscription._task = state._context.tasks.start_task(subscription._follow_shard())
+            await asyncio.sleep(1.5)
+            state._queue.session_deadline_s = 0
+            while len(begun_shards) < SHARD_COUNT:
+                batch = await anext(member)
+                assert (batch.type == "SNAPSHOT_BEGIN") == (batch.shard not in begun_shards)
+                begun_shards.add(batch.shard)
+
+    asyncio.run(asyncio.wait_for(read_snapshots(), TIMEOUT_MS / 1000))

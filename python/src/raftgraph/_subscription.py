@@ -115,7 +115,6 @@ class Subscription:
         self.ended = asyncio.Event()
         self._context = context
         self._position = start
-        self._request_position = start
         self._request_time_s = time.monotonic()
         self._sequence: int | None = None
         self._handled_sequence = -1
@@ -169,7 +168,7 @@ class Subscription:
     async def _read_replica(self, node: int) -> int:
         """Returns the node on which to continue, or 0 at the end of the stream."""
         fields = {"shard": self.shard, "epoch": self.epoch, **self._position}
-        self._request_position, self._request_time_s = self._position, time.monotonic()
+        self._request_time_s = time.monotonic()
         request = encode_message(SubscribeRequest.DESCRIPTOR, fields)
         request.MergeFrom(self._context.template)
         call = self._context.calls.get_call(node)
@@ -199,7 +198,7 @@ class Subscription:
 
     def _accept_batch(self, batch: Any, encoded_batch: bytes) -> None:
         self._verify_sequences(batch)
-        self._position = {"token": batch.token}
+        previous_position, self._position = self._position, {"token": batch.token}
         self._failure_count = 0
         self._credit_bytes -= len(encoded_batch)
         if (
@@ -224,21 +223,22 @@ class Subscription:
             lease_ms,
             time.monotonic(),
         )
-        needs_owner = self.epoch and batch.type == StreamBatch.SNAPSHOT_BEGIN
-        check = self._resubscribe_if_stale if needs_owner else None
+        check = None
+        if self.epoch and batch.type == StreamBatch.SNAPSHOT_BEGIN:
+            check = partial(self._resubscribe_if_stale, previous_position, self._request_time_s)
         delivery = Delivery(self.shard, encoded_batch, on_handled, discard_if_stale=check)
         self._queue_delivery(delivery, batch.type == StreamBatch.HEARTBEAT)
         self.positioned.set()
 
-    def _resubscribe_if_stale(self) -> bool:
+    def _resubscribe_if_stale(self, position: dict[str, Any], request_time_s: float) -> bool:
         """A member that may have lost this shard must not discard its next owner's state at
-        SNAPSHOT_BEGIN. A recent claim suffices too, because the coordinator may be down.
+        SNAPSHOT_BEGIN. It subscribes again at `position`, which precedes that batch.
         """
-        claim_deadline_s = self._request_time_s + _MAX_CLAIM_AGE_S
+        claim_deadline_s = request_time_s + _MAX_CLAIM_AGE_S
         if time.monotonic() < max(self._context.queue.session_deadline_s, claim_deadline_s):
             return False
         self.stop()
-        self._position, self._sequence, self._last_heartbeat = self._request_position, None, None
+        self._position, self._sequence, self._last_heartbeat = position, None, None
         self._unhandled_bytes = self._leased_batch_count = 0
         self._task = self._context.tasks.start_task(self._follow_shard())
         return True

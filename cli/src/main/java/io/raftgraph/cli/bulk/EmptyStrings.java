@@ -21,6 +21,8 @@ final class EmptyStrings implements AutoCloseable {
   /** The nonzero words of {@link #encodeStates}, by row variant and word index. */
   private final MappedLongMap stateWords = new MappedLongMap();
 
+  private boolean hasEmptyString;
+
   /** How a stored edge compares with a row, in the row's empty and absent properties. */
   enum Comparison {
     EQUAL,
@@ -38,6 +40,9 @@ final class EmptyStrings implements AutoCloseable {
 
   /** Call it once per {@code variant}. */
   void addRow(long variant, List<Property> properties) {
+    hasEmptyString |=
+        properties.stream()
+            .anyMatch(property -> property.hasStringValue() && property.getStringValue().isEmpty());
     long[] words = encodeStates(properties).toLongArray();
     for (int index = 0; index < words.length; index++) {
       if (words[index] != 0) {
@@ -46,8 +51,8 @@ final class EmptyStrings implements AutoCloseable {
     }
   }
 
-  boolean hasProperties() {
-    return !indexesByName.isEmpty();
+  boolean hasEmptyString() {
+    return hasEmptyString;
   }
 
   Comparison compareProperties(long variant, List<Property> storedProperties) {

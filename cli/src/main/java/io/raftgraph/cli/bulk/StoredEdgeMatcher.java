@@ -166,7 +166,7 @@ final class StoredEdgeMatcher implements AutoCloseable {
    * Such an edge must be found even if its timestamp has changed.
    */
   private boolean needsAllTimestamps() {
-    return equalValues != null || emptyStrings.hasProperties() || spellings.hasDecimals();
+    return equalValues != null || emptyStrings.hasEmptyString() || spellings.hasDecimals();
   }
 
   private void readStoredEdges(List<EdgeRow> rows) {

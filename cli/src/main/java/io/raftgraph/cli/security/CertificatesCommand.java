@@ -8,6 +8,7 @@ import io.raftgraph.storage.file.PrivateFiles;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
@@ -75,8 +76,9 @@ public final class CertificatesCommand implements Callable<Integer> {
     PrivateFiles.createDurableDirectories(directory);
     Path authorityFile = authority.getCertificateFile(CertificateAuthority.AUTHORITY_NAME);
     PrintWriter output = command.commandLine().getOut();
-    if (!Files.exists(authorityFile)
-        && !Files.exists(authority.getKeyFile(CertificateAuthority.AUTHORITY_NAME))) {
+    if (!Files.exists(authorityFile, LinkOption.NOFOLLOW_LINKS)
+        && !Files.exists(
+            authority.getKeyFile(CertificateAuthority.AUTHORITY_NAME), LinkOption.NOFOLLOW_LINKS)) {
       PrivateFiles.replaceFile(
           directory.resolve(ROOT_TOKEN_FILE),
           (AccessTokens.generateToken() + "\n").getBytes(UTF_8));

@@ -45,6 +45,16 @@ class CertificatesCommandTest {
   }
 
   @Test
+  void danglingLinksToTheAuthorityKeepTheRootToken(@TempDir Path mountPoint) throws IOException {
+    Path token = Files.writeString(directory.resolve("root.token"), "previous");
+    Files.createSymbolicLink(directory.resolve("ca.pem"), mountPoint.resolve("ca.pem"));
+    Files.createSymbolicLink(directory.resolve("ca.key"), mountPoint.resolve("ca.key"));
+
+    assertThat(issueCertificates("--renew")).isEqualTo(1);
+    assertThat(token).hasContent("previous");
+  }
+
+  @Test
   void linksOfCertificateAndKeyToOneFileAreRefused() throws IOException {
     Path target = Files.writeString(directory.resolve("combined"), "previous");
     Files.createSymbolicLink(directory.resolve("db1.pem"), target);

@@ -210,8 +210,7 @@ final class ShardSubscription {
 
   /**
    * A member that may have lost this shard must not discard the state that its next owner has
-   * built. A recent claim suffices too, because the coordinator may be down. Runs on the handler's
-   * thread.
+   * built. A recent claim suffices too. Runs on the handler's thread.
    */
   private boolean isStaleSnapshotBegin(byte[] response, int offset, int length) {
     if (epoch == 0

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -50,6 +51,18 @@ class GroupProgressTest {
       List.of(1, 2, 3).forEach(this::acknowledgeShard);
       assertThat(sampleAfter(TIMEOUT_SECONDS / 3)).isEmpty();
     }
+  }
+
+  /** An expected failure. This module cannot depend on the one with {@code @ExpectedFailure}. */
+  @Test
+  void endedShardDoesNotCountWhileItsOwnerWaitsForAnUnavailableOne() {
+    endedShard = 0;
+    List.of(1, 2, 3)
+        .forEach(shard -> group.getShardsBuilder(shard).getErrorBuilder().setMessage("down"));
+    assertThat(sampleAfter(TIMEOUT_SECONDS))
+        .as("the known issue is fixed; expect no member, and remove it from the README")
+        .containsExactly("owner");
+    Assumptions.abort("Known issue: a member that waits for an unavailable shard is removed");
   }
 
   @Test

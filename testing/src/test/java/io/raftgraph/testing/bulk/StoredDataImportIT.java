@@ -114,6 +114,23 @@ class StoredDataImportIT {
   }
 
   @Test
+  @ExpectedFailure("the positional key of a moved row is missed if its edge's timestamp has risen")
+  void movedRowReusesThePositionalKeyOfARetimedEdge() throws IOException {
+    cluster
+        .getClient()
+        .write(
+            Mutations.putEdge(
+                ANN, "remitted", BOB, "u4-nc-EDwQAAAAAB", 5000, Map.of("amount", 900)));
+    importEdges(
+            "remitted",
+            "from,to,amount\n" + "eve,bob,1\n".repeat(5) + "ann,bob,900\n",
+            "--timestamp=amount",
+            "--timestamp-unit=ms")
+        .requireSuccess();
+    assertThat(readEdges("remitted")).hasSize(1);
+  }
+
+  @Test
   void edgeColumnTakesTheStoredTypeOrIsRefused() throws IOException {
     importEdges("paid", "from,to,mcc,zip\neve,shop,7995,01067").requireSuccess();
 

@@ -6,6 +6,7 @@ import com.google.protobuf.Message;
 import io.raftgraph.protocol.v1.JoinGroupRequest;
 import io.raftgraph.protocol.v1.JoinGroupResponse;
 import io.raftgraph.protocol.v1.SubscribeRequest.From;
+import io.raftgraph.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -56,6 +57,26 @@ final class GroupExpiryTest {
 
       assertThat(response.getAssignmentsCount()).isOne();
       assertThat(response.getRebalancing()).isFalse();
+    }
+  }
+
+  @Test
+  @ExpectedFailure("a member that begins its snapshot again needs the metadata group")
+  void claimIsRepeatedWithoutTheMetadataGroup() {
+    try (ScriptedStreams streams = new ScriptedStreams(6, Map.of())) {
+      var claim =
+          ScriptedStreams.createClaim("index", streams.joinGroup("index", "owner", From.SNAPSHOT));
+      Machine leader = streams.findLeader(0);
+      streams.subscribe(leader, claim).disconnect();
+      var topology = leader.process.getTopology();
+      topology.getReplicaNodes(ScriptedStreams.METADATA_SHARD).stream()
+          .filter(nodeId -> !topology.getReplicaNodes(0).contains(nodeId))
+          .forEach(
+              nodeId ->
+                  streams.cluster.crashNode(
+                      streams.cluster.getMachine(nodeId), 600 * Scheduler.SECOND_NS));
+
+      assertThat(streams.subscribe(leader, claim).error.getMessage()).isEmpty();
     }
   }
 

@@ -11,6 +11,7 @@ import io.raftgraph.protocol.v1.RenewSnapshotRequest;
 import io.raftgraph.protocol.v1.StreamBatch;
 import io.raftgraph.protocol.v1.SubscribeRequest;
 import io.raftgraph.protocol.v1.SubscribeRequest.From;
+import io.raftgraph.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -183,6 +184,24 @@ class StreamPinTest {
     streams.acknowledgeToken(claim, olderToken);
 
     assertThat(streams.describeGroup("risk").getShards(0).getToken()).isEqualTo(olderToken);
+  }
+
+  @Test
+  @ExpectedFailure("a late token from the rows of an earlier bootstrap replaces the current one")
+  void lateRowTokenOfAnEarlierBootstrapIsIgnored() {
+    writeChanges(5);
+    var claim = createClaim("risk", streams.joinGroup("risk", "member", From.SNAPSHOT));
+    String lateToken = subscribeUntil(claim.clone(), StreamBatch.Type.SNAPSHOT_ROWS).getToken();
+    String token =
+        subscribeUntil(claim.clone().setFrom(From.SNAPSHOT), StreamBatch.Type.SNAPSHOT_BEGIN)
+            .batches
+            .getFirst()
+            .getToken();
+    streams.acknowledgeToken(claim, token);
+
+    streams.acknowledgeToken(claim, lateToken);
+
+    assertThat(streams.describeGroup("risk").getShards(0).getToken()).isEqualTo(token);
   }
 
   @Test
