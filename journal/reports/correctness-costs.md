@@ -33,3 +33,15 @@ The same command for `ac2247c2`, a later build. No run had a violation. The host
 | Check p99, ms | 30.3 | 43.5 | 30.3 | 24.1 | 20.5 | 15.6 |
 | `timely_check_percent` | 99.898 | 99.367 | 99.819 | 99.881 | 99.991 | 99.992 |
 | Wait for the host's CPUs, s | 364 | 353 | 267 | 200 | 150 | 34 |
+
+The same command for `78785b78`. No run had a violation. In each pair, 0.3.0 used 2 to 4% more server CPU and 5 to 8% more client CPU, and had more late checks.
+
+| Field | 0.2.0 | 0.3.0 | 0.2.0 | 0.3.0 | 0.2.0 | 0.3.0 |
+|---|--:|--:|--:|--:|--:|--:|
+| `passed` | false | false | true | true | true | true |
+| `server_cpu_us_per_payment` | 512 | 522 | 486 | 493 | 450 | 467 |
+| `generator_cpu_us_per_payment` | 97 | 104 | 98 | 102 | 92 | 99 |
+| Write p99, ms | 29.3 | 20.2 | 15.0 | 17.0 | 14.5 | 20.0 |
+| Check p99, ms | 21.4 | 17.4 | 12.8 | 14.2 | 11.9 | 14.0 |
+| `timely_check_percent` | 99.982 | 99.881 | 99.999 | 99.958 | 99.997 | 99.995 |
+| Wait for the host's CPUs, s | 107 | 15 | 2 | 11 | 1 | 7 |

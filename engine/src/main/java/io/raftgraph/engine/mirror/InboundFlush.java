@@ -72,16 +72,21 @@ public final class InboundFlush {
   }
 
   /**
-   * Runs {@code onEnded} once a flush of {@code source} has succeeded or failed, and all waits that
-   * began before that have ended.
+   * Runs {@code onFlushed} once {@code source} has confirmed that its mirrors are saved here, and
+   * all waits that began before that have ended. Has no timeout; the end of the term may drop it.
    */
-  public void awaitSource(int source, Runnable onEnded) {
-    Runnable addBarrier =
-        () -> {
-          barriers.add(new Barrier(lastNumber, onEnded));
+  public void awaitSource(int source, Runnable onFlushed) {
+    if (isClosed) {
+      return;
+    }
+    callFlush(
+        source,
+        true,
+        _ -> {
+          barriers.add(new Barrier(lastNumber, onFlushed));
           runReachedBarriers();
-        };
-    callFlush(source, true, _ -> addBarrier.run(), addBarrier);
+        },
+        () -> loop.schedule(TIMEOUT_NS, () -> awaitSource(source, onFlushed)));
   }
 
   void close() {

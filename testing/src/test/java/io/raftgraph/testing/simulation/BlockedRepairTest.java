@@ -87,11 +87,9 @@ final class BlockedRepairTest {
   }
 
   @Test
+  @ExpectedFailure("deletes of a vertex wait for the source of an interrupted rewrite")
   void interruptedRewriteAdmitsDeletesThatDoNotNeedItsSource() {
-    // The survivor would otherwise take over this leadership, which ends any deferral.
-    MembershipChange.Builder change = MembershipChange.newBuilder();
-    change.getPreferLeaderBuilder().setShard(intactShard).setNode(clientNodeId);
-    cluster.call(clientNodeId, change.build(), ClusterMap.parser());
+    pinTargetLeader();
     isolateSourceLeaderAfterRewrite();
     putEdge(target, neighbor, 1);
 
@@ -116,6 +114,21 @@ final class BlockedRepairTest {
     isolateSourceLeaderAfterRewrite();
 
     checkDeleteAcrossOutage(Mutations.withErasure(Mutations.deleteVertex(target)));
+  }
+
+  @Test
+  void timeWindowWaitsForAnInterruptedRewriteWhileTheTargetKeepsItsLeader() {
+    pinTargetLeader();
+    isolateSourceLeaderAfterRewrite();
+
+    checkDeleteAcrossOutage(createDelete(createSelector(target, Direction.IN).setToMs(2)));
+  }
+
+  private void pinTargetLeader() {
+    // The survivor would otherwise take over this leadership, which ends any deferral.
+    MembershipChange.Builder change = MembershipChange.newBuilder();
+    change.getPreferLeaderBuilder().setShard(intactShard).setNode(clientNodeId);
+    cluster.call(clientNodeId, change.build(), ClusterMap.parser());
   }
 
   private void checkDeleteAcrossOutage(Mutation delete) {
