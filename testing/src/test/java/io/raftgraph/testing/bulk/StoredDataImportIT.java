@@ -641,7 +641,7 @@ class StoredDataImportIT {
       }
     }
     String emptyRow = "{\"from\":\"ann\",\"to\":\"bob\",\"version\":\"\"}\n";
-    importWithInterruption("resumed", emptyRow, emptyRow + emptyRow.replace("\"\"", "null"));
+    importWithInterruption("resumed", true, emptyRow, emptyRow + emptyRow.replace("\"\"", "null"));
     assertThat(readEdges("resumed")).hasSize(3);
   }
 
@@ -650,7 +650,10 @@ class StoredDataImportIT {
     String prefix = "{\"from\":\"ann\",\"to\":\"bob\",";
     importEdges("combined", prefix + "\"note\":\"\"}", "--type=note:string").requireSuccess();
     importWithInterruption(
-        "combined", prefix + "\"version\":\"\"}\n", prefix + "\"version\":\"\",\"note\":\"\"}\n");
+        "combined",
+        false,
+        prefix + "\"version\":\"\"}\n",
+        prefix + "\"version\":\"\",\"note\":\"\"}\n");
     assertThat(readEdges("combined")).hasSize(2);
   }
 
@@ -802,8 +805,8 @@ class StoredDataImportIT {
   }
 
   /** Interrupts an import between {@code firstRows} and {@code lastRows}, and resumes it. */
-  private static void importWithInterruption(String label, String firstRows, String lastRows)
-      throws IOException {
+  private static void importWithInterruption(
+      String label, boolean mustSkipRows, String firstRows, String lastRows) throws IOException {
     String otherRows = "{\"from\":\"eve\",\"to\":\"bob\"}\n".repeat(3000);
     Path file =
         Files.writeString(directory.resolve(label + ".jsonl"), firstRows + otherRows + lastRows);
@@ -825,9 +828,18 @@ class StoredDataImportIT {
     await()
         .atMost(Duration.ofSeconds(60))
         .until(() -> readEdges(Elements.createVertexId("account", "eve"), label).size() >= 20);
+    if (mustSkipRows) {
+      await()
+          .atMost(Duration.ofSeconds(60))
+          .untilAsserted(
+              () ->
+                  assertThat(directory.resolve(label + ".json"))
+                      .content()
+                      .containsPattern("\"created_count\":[1-9]"));
+    }
 
     assertThat(importer.apply("--resume").requireSuccess().errorOutput())
-        .contains("Resuming after");
+        .containsPattern(mustSkipRows ? "Resuming after [1-9]" : "Resuming after");
     assertThat(interrupted.join().errorOutput()).contains("Another run of this import");
   }
 

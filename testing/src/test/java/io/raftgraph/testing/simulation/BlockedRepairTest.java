@@ -124,6 +124,33 @@ final class BlockedRepairTest {
     checkDeleteAcrossOutage(createDelete(createSelector(target, Direction.IN).setToMs(2)));
   }
 
+  @Test
+  @ExpectedFailure("during a repair, a delete of over 65,536 in edges waits for any failed shard")
+  void largeDeleteInTheOverriddenShardDoesNotWaitForAnUnrelatedShard() {
+    VertexId hub = findVertex("hub", 0);
+    putEdge(findVertex("unavailable", failedShard), source, 1);
+    for (int first = 0; first < 66_000; first += 6000) {
+      cluster.write(
+          IntStream.range(first, first + 6000)
+              .mapToObj(index -> Mutations.putEdge(source, "paid", hub, "p" + index, Map.of()))
+              .toList());
+    }
+    putEdgeWithoutSurvivor();
+    cluster.crashNode(OTHER_REPLICA_ID, Duration.ofHours(1));
+    cluster.forceLeader(SURVIVOR_ID, 0);
+    cluster.healNetwork();
+    cluster.runFor(PHASE_DURATION);
+
+    var response =
+        cluster.send(
+            clientNodeId,
+            Mutations.createRequest(Mutations.deleteVertex(hub)).toBuilder()
+                .setTimeoutMs(30_000)
+                .build());
+    cluster.runUntil(response::isDone);
+    assertThat(response).isCompleted();
+  }
+
   private void pinTargetLeader() {
     // The survivor would otherwise take over this leadership, which ends any deferral.
     MembershipChange.Builder change = MembershipChange.newBuilder();
