@@ -43,3 +43,6 @@ Dry runs of 3M rows on four cores of a busy machine, alternating with `6aa9e70`,
 
 After `6aa9e70` had imported amlsim's 117,805 transfers with derived keys, importing them again left all unchanged, also with the
 first four rows removed. 74 variants of a CSV sample gave no crash and no misread.
+
+For 0.3.0, 271 variants of four samples (CSV edges, CSV vertices, JSON Lines and Neptune) gave no crash and no misread, and each
+rejection named its cause. The derived keys must be removed from the output first, because they hash the text and hide other differences.

@@ -168,13 +168,21 @@ final class StoredGraph {
 
   /**
    * Halves the page size, or limits a request without pages to one edge. No limit bounds the work
-   * of a filter, so a request with one instead reads all edges in pages.
+   * of a filter, so a request with one instead reads all edges in pages. The same holds for {@code
+   * neighbors}; that read restarts and may repeat edges, because a page token is valid for only one
+   * step.
    */
   private static TraverseRequest reduceEdgeCount(TraverseRequest request) {
     if (request.getSteps(0).hasEdgeFilter()) {
       return request.toBuilder()
           .setSteps(0, request.getSteps(0).toBuilder().clearLimit().clearEdgeFilter())
           .setPageSize(EDGE_PAGE_SIZE)
+          .build();
+    }
+    if (request.getSteps(0).hasNeighbors()) {
+      return request.toBuilder()
+          .setSteps(0, request.getSteps(0).toBuilder().clearNeighbors())
+          .clearPageToken()
           .build();
     }
     return request.getPageSize() > 0

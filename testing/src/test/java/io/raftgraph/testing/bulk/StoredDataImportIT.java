@@ -114,7 +114,6 @@ class StoredDataImportIT {
   }
 
   @Test
-  @ExpectedFailure("the positional key of a moved row is missed if its edge's timestamp has risen")
   void movedRowReusesThePositionalKeyOfARetimedEdge() throws IOException {
     cluster
         .getClient()
