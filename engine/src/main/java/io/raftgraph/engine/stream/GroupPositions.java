@@ -25,6 +25,8 @@ final class GroupPositions {
     READ,
     /** Takes ownership. The argument is used if the group has no position yet. */
     CLAIM,
+    /** Only returns the position, to its current owner. */
+    VERIFY_CLAIM,
     /** Stores the current owner's token only if the position has none. */
     INITIALIZE,
     /** Advances the position of the current owner. */
@@ -34,10 +36,18 @@ final class GroupPositions {
     DELETE
   }
 
-  private record StoredPosition(long epoch, SubscribeRequest start) {}
+  /**
+   * The content of a position's system value.
+   *
+   * @param maxPinVersion the highest {@link SnapshotPin#createdVersion} that was acknowledged in
+   *     {@code epoch}, or 0
+   * @param version the version of the system value
+   */
+  private record StoredPosition(
+      long epoch, SubscribeRequest start, long maxPinVersion, long version) {}
 
   static final String KEY_PREFIX = "group-position/";
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
 
   /** Stream order. A snapshot's rows precede the plain position with the same sequence. */
   private static final Comparator<ResumeToken> TOKEN_ORDER =
@@ -87,13 +97,24 @@ final class GroupPositions {
       reply.writeMessage(stored.start());
       return;
     }
-    boolean requiresClaim = command == Command.INITIALIZE || command == Command.ACKNOWLEDGE;
+    boolean requiresClaim =
+        command == Command.VERIFY_CLAIM
+            || command == Command.INITIALIZE
+            || command == Command.ACKNOWLEDGE;
     if (requiresClaim ? epoch != stored.epoch() || epoch == 0 : epoch < stored.epoch()) {
       throw new RaftGraphException(StreamErrors.createFencedError(replica.getShard(), epoch));
+    }
+    if (command == Command.VERIFY_CLAIM) {
+      reply.writeMessage(stored.start());
+      return;
     }
     if (requiresClaim) {
       StreamErrors.checkHistory(replica, ResumeToken.decode(argument.getToken()));
     }
+    long pinVersion =
+        command == Command.ACKNOWLEDGE
+            ? getPinVersion(replica, ResumeToken.decode(argument.getToken()))
+            : 0;
     boolean keepsPosition =
         switch (command) {
           // Only release 0.1.0 stored LATEST, which would skip the changes since the join.
@@ -102,8 +123,8 @@ final class GroupPositions {
                   && (stored.start().getFrom() != SubscribeRequest.From.LATEST
                       || argument.getToken().isEmpty());
           case INITIALIZE -> !stored.start().getToken().isEmpty();
-          case ACKNOWLEDGE -> isBefore(replica, argument, stored.start());
-          case READ, RESET, DELETE -> false;
+          case ACKNOWLEDGE -> isBefore(replica, argument, pinVersion, stored);
+          case READ, VERIFY_CLAIM, RESET, DELETE -> false;
         };
     SubscribeRequest start = keepsPosition ? stored.start() : argument;
     byte[] encoded =
@@ -111,6 +132,7 @@ final class GroupPositions {
             .writeByte(FORMAT_VERSION)
             .writeVarint(epoch)
             .writeMessage(start)
+            .writeVarint(epoch == stored.epoch() ? Math.max(stored.maxPinVersion(), pinVersion) : 0)
             .toByteArray();
     replica.getEvaluator().setSystemValue(key, command == Command.DELETE ? null : encoded);
     reply.writeMessage(start);
@@ -118,15 +140,40 @@ final class GroupPositions {
 
   /** Detects an acknowledgement that was delayed past a later one. */
   private static boolean isBefore(
-      Replica replica, SubscribeRequest acknowledged, SubscribeRequest stored) {
-    if (stored.getToken().isEmpty()) {
+      Replica replica, SubscribeRequest acknowledged, long pinVersion, StoredPosition stored) {
+    if (stored.start().getToken().isEmpty()) {
       return false;
     }
     ResumeToken newToken = ResumeToken.decode(acknowledged.getToken());
-    ResumeToken storedToken = ResumeToken.decode(stored.getToken());
-    return newToken.historyId() == storedToken.historyId()
-        && !isOtherSnapshot(replica, newToken, storedToken)
+    ResumeToken storedToken = ResumeToken.decode(stored.start().getToken());
+    if (newToken.historyId() != storedToken.historyId()
+        || isLaterBootstrap(pinVersion, stored, storedToken)) {
+      return false;
+    }
+    // The start of any snapshot is a safe position, because a consumer discards its state there.
+    boolean beginsSnapshot = newToken.isInSnapshot() && SnapshotCursor.decode(newToken).isAtStart();
+    if (pinVersion != 0 && pinVersion < stored.maxPinVersion() && !beginsSnapshot) {
+      return true;
+    }
+    return !isOtherSnapshot(replica, newToken, storedToken)
         && TOKEN_ORDER.compare(newToken, storedToken) < 0;
+  }
+
+  /**
+   * Returns whether the pin of {@code pinVersion} is known to be newer than {@code storedToken}.
+   */
+  private static boolean isLaterBootstrap(
+      long pinVersion, StoredPosition stored, ResumeToken storedToken) {
+    boolean hasOrderedPin = stored.maxPinVersion() != 0 && PinLease.getPinId(storedToken) != 0;
+    return pinVersion > (hasOrderedPin ? stored.maxPinVersion() : stored.version());
+  }
+
+  /** Returns {@link SnapshotPin#createdVersion}, or 0 if {@code token} names no existing pin. */
+  private static long getPinVersion(Replica replica, ResumeToken token) {
+    long pinId = PinLease.getPinId(token);
+    SystemValue pin =
+        pinId == 0 ? null : replica.getEvaluator().getSystemValue(SnapshotPin.createKey(pinId));
+    return pin == null ? 0 : SnapshotPin.decode(pin).createdVersion();
   }
 
   /** A bootstrap that starts again has another pin, and replaces the former one at any position. */
@@ -145,13 +192,17 @@ final class GroupPositions {
 
   private static StoredPosition decodePosition(@Nullable SystemValue value) {
     if (value == null) {
-      return new StoredPosition(0, SubscribeRequest.getDefaultInstance());
+      return new StoredPosition(0, SubscribeRequest.getDefaultInstance(), 0, 0);
     }
     WireReader input = new WireReader(value.bytes());
     int version = input.readByte();
-    if (version != FORMAT_VERSION) {
+    if (version != 1 && version != FORMAT_VERSION) {
       throw new MalformedDataException("unsupported group position format version " + version);
     }
-    return new StoredPosition(input.readVarint(), input.readMessage(SubscribeRequest.parser()));
+    return new StoredPosition(
+        input.readVarint(),
+        input.readMessage(SubscribeRequest.parser()),
+        version == 1 ? 0 : input.readVarint(),
+        value.version());
   }
 }

@@ -12,10 +12,13 @@ import io.raftgraph.protocol.wire.WireWriter;
  *
  * @param index the entry after which each replica freezes the bootstrap's {@link SnapshotView}
  * @param isActive whether its rows are still needed; the floor is held for the lease either way
+ * @param createdVersion the first version of its system value, which orders the pins of a shard; 0
+ *     until it is stored
  */
-record SnapshotPin(long index, long createdMs, long expiryMs, boolean isActive) {
+record SnapshotPin(
+    long index, long createdMs, long expiryMs, boolean isActive, long createdVersion) {
   static final String KEY_PREFIX = "pin/snapshot/";
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
 
   static String createKey(long pinId) {
     return KEY_PREFIX + Long.toHexString(pinId);
@@ -27,6 +30,7 @@ record SnapshotPin(long index, long createdMs, long expiryMs, boolean isActive) 
         .writeByte(FORMAT_VERSION)
         .writeLong(createdMs)
         .writeBoolean(isActive)
+        .writeVarint(createdVersion)
         .toByteArray();
   }
 
@@ -36,11 +40,20 @@ record SnapshotPin(long index, long createdMs, long expiryMs, boolean isActive) 
     long floorExpiryMs = input.readLong();
     int version = input.readByte();
     if (version == 1) {
-      return new SnapshotPin(index, input.readLong(), input.readLong(), floorExpiryMs != 0);
+      return new SnapshotPin(
+          index, input.readLong(), input.readLong(), floorExpiryMs != 0, value.version());
     }
-    if (version != FORMAT_VERSION) {
+    if (version != 2 && version != FORMAT_VERSION) {
       throw new MalformedDataException("unsupported snapshot pin format version " + version);
     }
-    return new SnapshotPin(index, input.readLong(), floorExpiryMs, input.readBoolean());
+    long createdMs = input.readLong();
+    boolean isActive = input.readBoolean();
+    long createdVersion = version == 2 ? 0 : input.readVarint();
+    return new SnapshotPin(
+        index,
+        createdMs,
+        floorExpiryMs,
+        isActive,
+        createdVersion == 0 ? value.version() : createdVersion);
   }
 }

@@ -95,17 +95,17 @@ final class SnapshotPins {
             .orElse(null);
     SnapshotPin pin;
     if (current != null) {
-      pin = new SnapshotPin(current.index(), getCreationTimeMs(), nowMs + leaseMs, true);
+      pin = new SnapshotPin(current.index(), getCreationTimeMs(), nowMs + leaseMs, true, 0);
     } else if (recent != null && !mustBeCurrent) {
       // With its own creation time, a chain of bootstraps could hold one index indefinitely.
-      pin = new SnapshotPin(recent.index(), recent.createdMs(), nowMs + leaseMs, true);
+      pin = new SnapshotPin(recent.index(), recent.createdMs(), nowMs + leaseMs, true, 0);
     } else {
       evictViewIfFull(replica, pins);
       // The freeze adds a delta layer that every read visits until a checkpoint merges it.
       replica.requestCheckpoint();
       pin =
           new SnapshotPin(
-              replica.getLastEvaluatedIndex(), getCreationTimeMs(), nowMs + leaseMs, true);
+              replica.getLastEvaluatedIndex(), getCreationTimeMs(), nowMs + leaseMs, true, 0);
     }
     replica.getEvaluator().setSystemValue(key, pin.encode());
   }
@@ -164,7 +164,10 @@ final class SnapshotPins {
       replica
           .getEvaluator()
           .setSystemValue(
-              key, new SnapshotPin(pin.index(), pin.createdMs(), expiryMs, isActive).encode());
+              key,
+              new SnapshotPin(
+                      pin.index(), pin.createdMs(), expiryMs, isActive, pin.createdVersion())
+                  .encode());
     }
   }
 

@@ -187,7 +187,6 @@ class StreamPinTest {
   }
 
   @Test
-  @ExpectedFailure("a late token from the rows of an earlier bootstrap replaces the current one")
   void lateRowTokenOfAnEarlierBootstrapIsIgnored() {
     writeChanges(5);
     var claim = createClaim("risk", streams.joinGroup("risk", "member", From.SNAPSHOT));
@@ -202,6 +201,59 @@ class StreamPinTest {
     streams.acknowledgeToken(claim, lateToken);
 
     assertThat(streams.describeGroup("risk").getShards(0).getToken()).isEqualTo(token);
+  }
+
+  @Test
+  void repeatedAcknowledgementsOfAnEarlierBootstrapSkipNoRows() {
+    writeChanges(5);
+    var claim = createClaim("risk", streams.joinGroup("risk", "member", From.SNAPSHOT));
+    List<StreamBatch> lateBatches =
+        subscribeUntil(claim.clone(), StreamBatch.Type.SNAPSHOT_END).batches.stream()
+            .filter(batch -> batch.getType() != StreamBatch.Type.HEARTBEAT)
+            .toList();
+    streams.acknowledgeToken(claim, beginSnapshot(claim));
+    streams.requireSuccess(
+        RenewSnapshotRequest.newBuilder().setToken(lateBatches.getFirst().getToken()).build());
+
+    lateBatches.forEach(batch -> streams.acknowledgeToken(claim, batch.getToken()));
+
+    assertThat(streams.readToEnd(claim).batches.getFirst().getType())
+        .isEqualTo(StreamBatch.Type.SNAPSHOT_BEGIN);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"SNAPSHOT", "LATEST"})
+  void newBootstrapReplacesTheTokenOfAMemberThatHadCaughtUp(From from) {
+    writeChanges(5);
+    var claim = createClaim("risk", streams.joinGroup("risk", "member", from));
+    streams.acknowledgeToken(claim, streams.readToEnd(claim).getToken());
+    String token = beginSnapshot(claim);
+
+    streams.acknowledgeToken(claim, token);
+
+    assertThat(streams.describeGroup("risk").getShards(0).getToken()).isEqualTo(token);
+  }
+
+  @Test
+  @ExpectedFailure("a token without a pin does not show whether it precedes a bootstrap")
+  void lateTokenWithoutAPinDoesNotReplaceANewBootstrap() {
+    writeChanges(5);
+    var claim = createClaim("risk", streams.joinGroup("risk", "member", From.LATEST));
+    String lateToken = streams.readToEnd(claim).getToken();
+    String token = beginSnapshot(claim);
+    streams.acknowledgeToken(claim, token);
+
+    streams.acknowledgeToken(claim, lateToken);
+
+    assertThat(streams.describeGroup("risk").getShards(0).getToken()).isEqualTo(token);
+  }
+
+  /** Returns the token of the SNAPSHOT_BEGIN of a new bootstrap. */
+  private String beginSnapshot(SubscribeRequest.Builder claim) {
+    return subscribeUntil(claim.clone().setFrom(From.SNAPSHOT), StreamBatch.Type.SNAPSHOT_BEGIN)
+        .batches
+        .getFirst()
+        .getToken();
   }
 
   @Test
