@@ -3,12 +3,14 @@ package io.raftgraph.engine.stream;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.ShardCall;
+import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.ResumeToken;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.SubscribeRequest;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
@@ -19,6 +21,9 @@ import java.util.function.LongConsumer;
  */
 record StartResolver(
     EngineLoop loop, int shard, Consumer<ErrorDetail> onFailure, LongConsumer onLogPinned) {
+  /** Well below the age of 1 s up to which a member without a session relies on its claim. */
+  private static final long REPEATED_CLAIM_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(200);
+
   StartResolver(EngineLoop loop, int shard, Consumer<ErrorDetail> onFailure) {
     this(loop, shard, onFailure, _ -> {});
   }
@@ -28,9 +33,12 @@ record StartResolver(
     if (start.getGroup().isEmpty()) {
       resolveStartField(start, onResolved);
     } else if (StreamErrors.countStartFields(start) == 0) {
-      claimShard(start, position -> resolveGroupPosition(start, position, onResolved));
+      Consumer<SubscribeRequest> onClaimed =
+          position -> resolveGroupPosition(start, position, onResolved);
+      claimShardIfNeeded(start, onClaimed, () -> repeatClaim(start, onClaimed));
     } else {
-      claimShardIfNeeded(start, () -> resolveStartField(start, onResolved));
+      Runnable onClaimed = () -> resolveStartField(start, onResolved);
+      claimShardIfNeeded(start, _ -> onClaimed.run(), onClaimed);
     }
   }
 
@@ -139,37 +147,74 @@ record StartResolver(
   }
 
   /** An owner that only reconnects must not depend on the metadata group. */
-  private void claimShardIfNeeded(SubscribeRequest claim, Runnable onClaimed) {
+  private void claimShardIfNeeded(
+      SubscribeRequest claim, Consumer<SubscribeRequest> onClaimed, Runnable onAlreadyClaimed) {
     callAnyReplica(
         StreamCalls.GET_GROUP_EPOCH,
         output -> output.writeString(claim.getGroup()),
         reply -> {
           long storedEpoch = reply.readVarint();
           if (storedEpoch == claim.getEpoch()) {
-            onClaimed.run();
+            onAlreadyClaimed.run();
           } else if (storedEpoch > claim.getEpoch()) {
             onFailure.accept(StreamErrors.createFencedError(shard, claim.getEpoch()));
           } else {
-            claimShard(claim, _ -> onClaimed.run());
+            claimShard(claim, StreamCalls.TIMEOUT_NS, onClaimed, onFailure);
           }
         });
   }
 
+  /**
+   * The coordinator knows of a removal before the next owner's claim. If it does not answer, the
+   * shard's leader confirms that no such claim has arrived.
+   */
+  private void repeatClaim(SubscribeRequest claim, Consumer<SubscribeRequest> onClaimed) {
+    claimShard(
+        claim,
+        REPEATED_CLAIM_TIMEOUT_NS,
+        onClaimed,
+        error ->
+            createPositionCalls(claim)
+                .send(
+                    GroupPositions.Command.VERIFY_CLAIM,
+                    SubscribeRequest.getDefaultInstance(),
+                    position -> {
+                      // Release 0.1.0 stored LATEST, which only the group's start tokens resolve.
+                      if (position.getFrom() == SubscribeRequest.From.LATEST) {
+                        onFailure.accept(error);
+                      } else {
+                        onClaimed.accept(position);
+                      }
+                    }));
+  }
+
   /** Fences earlier owners, and passes the group's position to {@code onClaimed}. */
-  private void claimShard(SubscribeRequest claim, Consumer<SubscribeRequest> onClaimed) {
-    GroupEndpoints.callCoordinator(
-        loop,
-        StreamCalls.GET_GROUP,
-        claim.getGroup(),
-        definition -> {
-          GroupState state = definition.state();
-          if (state.getOwner(shard).isEmpty() || state.getEpoch(shard) != claim.getEpoch()) {
-            onFailure.accept(StreamErrors.createFencedError(shard, claim.getEpoch()));
-          } else {
-            createPositionCalls(claim).claimPosition(definition, onClaimed);
-          }
-        },
-        onFailure);
+  private void claimShard(
+      SubscribeRequest claim,
+      long coordinatorTimeoutNs,
+      Consumer<SubscribeRequest> onClaimed,
+      Consumer<ErrorDetail> onCoordinatorUnavailable) {
+    ShardCall call =
+        ShardCall.of(
+            output -> output.writeString(claim.getGroup()),
+            reply -> {
+              GroupDefinition definition = GroupDefinition.readFrom(reply);
+              GroupState state = definition.state();
+              if (state.getOwner(shard).isEmpty() || state.getEpoch(shard) != claim.getEpoch()) {
+                onFailure.accept(StreamErrors.createFencedError(shard, claim.getEpoch()));
+              } else {
+                createPositionCalls(claim).claimPosition(definition, onClaimed);
+              }
+            },
+            error ->
+                (Errors.isTransient(error.getCode()) ? onCoordinatorUnavailable : onFailure)
+                    .accept(error));
+    loop.getCalls()
+        .callLeader(
+            loop.getTopology().getMetadataShard(),
+            StreamCalls.GET_GROUP,
+            loop.getNowNs() + coordinatorTimeoutNs,
+            call);
   }
 
   private GroupPositionCalls createPositionCalls(SubscribeRequest claim) {

@@ -3,10 +3,11 @@ package io.raftgraph.testing.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Message;
+import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.JoinGroupRequest;
 import io.raftgraph.protocol.v1.JoinGroupResponse;
+import io.raftgraph.protocol.v1.StreamBatch;
 import io.raftgraph.protocol.v1.SubscribeRequest.From;
-import io.raftgraph.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -61,7 +62,6 @@ final class GroupExpiryTest {
   }
 
   @Test
-  @ExpectedFailure("a member that begins its snapshot again needs the metadata group")
   void claimIsRepeatedWithoutTheMetadataGroup() {
     try (ScriptedStreams streams = new ScriptedStreams(6, Map.of())) {
       var claim =
@@ -77,6 +77,35 @@ final class GroupExpiryTest {
                       streams.cluster.getMachine(nodeId), 600 * Scheduler.SECOND_NS));
 
       assertThat(streams.subscribe(leader, claim).error.getMessage()).isEmpty();
+    }
+  }
+
+  @Test
+  void shardAloneVerifiesARepeatedClaimWithinASecond() {
+    try (ScriptedStreams streams = new ScriptedStreams(6, Map.of())) {
+      Machine leader = streams.findLeader(0);
+      var oldClaim =
+          ScriptedStreams.createClaim("index", streams.joinGroup("index", "old", From.SNAPSHOT));
+      streams.subscribe(leader, oldClaim).disconnect();
+      streams.leaveGroup("index", "old");
+      var claim =
+          ScriptedStreams.createClaim("index", streams.joinGroup("index", "new", From.SNAPSHOT));
+      assertThat(streams.subscribe(leader, oldClaim).error.getCode()).isEqualTo(ErrorCode.FENCED);
+      streams.subscribe(leader, claim).disconnect();
+      var topology = leader.process.getTopology();
+      topology.getReplicaNodes(ScriptedStreams.METADATA_SHARD).stream()
+          .filter(nodeId -> !topology.getReplicaNodes(0).contains(nodeId))
+          .forEach(
+              nodeId ->
+                  streams.cluster.getMachine(nodeId).process.pause(600 * Scheduler.SECOND_NS));
+
+      RecordingSubscriber formerOwner = new RecordingSubscriber(leader, oldClaim);
+      RecordingSubscriber owner = new RecordingSubscriber(leader, claim);
+      streams.scheduler.runFor(Scheduler.SECOND_NS / 2);
+
+      assertThat(formerOwner.batches).isEmpty();
+      assertThat(formerOwner.error.getCode()).isEqualTo(ErrorCode.FENCED);
+      assertThat(owner.batches.getFirst().getType()).isEqualTo(StreamBatch.Type.SNAPSHOT_BEGIN);
     }
   }
 
