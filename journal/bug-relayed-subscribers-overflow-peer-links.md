@@ -8,4 +8,4 @@
   A limit on all fetches would not work, because most of them wait for a change.
 - Cost: A relayed batch above 64 KiB takes a second round trip, and is read twice. The fetch request has one more byte.
 - Test: `RelayedStreamTest`. Without the queue, 55 of its 100 streams end.
-- Not covered: Smaller replies and snapshot rows use the live link without a slot.
+- Not covered: Smaller replies use the live link without a slot.

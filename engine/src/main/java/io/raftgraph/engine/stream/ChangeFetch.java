@@ -24,9 +24,6 @@ final class ChangeFetch implements HistoryReader.Read {
    */
   private static final int LARGE_BLOCK_BYTES = 256 << 10;
 
-  /** One change answers all waiting fetches at once, and a full live link drops Raft messages. */
-  private static final int MAX_LIVE_REPLY_BYTES = 64 << 10;
-
   private final FetchService service;
   private final ShardFeed feed;
   private final Replica replica;
@@ -199,16 +196,8 @@ final class ChangeFetch implements HistoryReader.Read {
   }
 
   private void reply(Progress progress, WireWriter output) {
-    boolean isLarge = output.size() > MAX_LIVE_REPLY_BYTES;
-    if (isLarge
-        && !request.acceptsLargeReply()
-        && caller.getNodeId() != replica.getLoop().getNodeId()) {
-      new FetchReply(request.position(), request.nextIndex(), Progress.TOO_LARGE, new Slice())
-          .writeTo(caller.reply());
-      return;
-    }
     new FetchReply(
             scanner.getPosition(), scanner.getNextIndex(), progress, new Slice().wrap(output))
-        .writeTo(isLarge ? caller.replyOnBulkLink() : caller.reply());
+        .sendTo(caller, request, replica.getLoop().getNodeId());
   }
 }

@@ -1,5 +1,6 @@
 package io.raftgraph.engine.stream;
 
+import io.raftgraph.engine.runtime.Caller;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.ResumeToken;
 import io.raftgraph.protocol.wire.WireReader;
@@ -26,7 +27,22 @@ record FetchReply(ResumeToken position, long nextIndex, Progress progress, Slice
   private static final List<Progress> PROGRESS_BY_CODE =
       List.of(Progress.BEHIND, Progress.CAUGHT_UP, Progress.AHEAD, Progress.TOO_LARGE);
 
-  void writeTo(WireWriter output) {
+  /** One change answers all waiting fetches at once, and a full live link drops Raft messages. */
+  private static final int MAX_LIVE_REPLY_BYTES = 64 << 10;
+
+  /** Answers {@code request}, with {@link Progress#TOO_LARGE} if it does not accept this reply. */
+  void sendTo(Caller caller, FetchRequest request, int localNodeId) {
+    if (items.length() <= MAX_LIVE_REPLY_BYTES) {
+      writeTo(caller.reply());
+    } else if (request.acceptsLargeReply() || caller.getNodeId() == localNodeId) {
+      writeTo(caller.replyOnBulkLink());
+    } else {
+      new FetchReply(request.position(), request.nextIndex(), Progress.TOO_LARGE, new Slice())
+          .writeTo(caller.reply());
+    }
+  }
+
+  private void writeTo(WireWriter output) {
     position.writeTo(output);
     items.writeDelimited(
         output.writeVarint(nextIndex).writeByte(PROGRESS_BY_CODE.indexOf(progress)));

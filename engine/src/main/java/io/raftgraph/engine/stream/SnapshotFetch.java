@@ -32,6 +32,7 @@ final class SnapshotFetch implements HistoryReader.Read {
 
   private final EngineLoop loop;
   private final Caller caller;
+  private final FetchRequest request;
   private final FetchOptions options;
   private final SnapshotCursor start;
   private final SnapshotView view;
@@ -42,6 +43,7 @@ final class SnapshotFetch implements HistoryReader.Read {
   private SnapshotFetch(EngineLoop loop, Caller caller, FetchRequest request, SnapshotView view) {
     this.loop = loop;
     this.caller = caller;
+    this.request = request;
     this.options = request.options();
     this.position = request.position();
     this.start = SnapshotCursor.decode(position);
@@ -145,7 +147,7 @@ final class SnapshotFetch implements HistoryReader.Read {
     if (failure == null) {
       new FetchReply(
               position, position.index() + 1, FetchReply.Progress.BEHIND, new Slice().wrap(output))
-          .writeTo(caller.reply());
+          .sendTo(caller, request, loop.getNodeId());
     } else if (failure instanceof RaftGraphException refusal) {
       caller.fail(refusal.getDetail());
     } else {

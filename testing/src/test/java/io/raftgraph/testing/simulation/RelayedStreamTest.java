@@ -3,6 +3,7 @@ package io.raftgraph.testing.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raftgraph.client.Mutations;
+import io.raftgraph.protocol.v1.StreamBatch;
 import io.raftgraph.protocol.v1.SubscribeRequest;
 import io.raftgraph.protocol.v1.VertexId;
 import java.time.Duration;
@@ -35,6 +36,35 @@ class RelayedStreamTest {
       for (RecordingSubscriber subscriber : subscribers) {
         assertThat(subscriber.changes.size()).isEqualTo(1);
         assertThat(subscriber.batches.size()).isGreaterThan(12);
+      }
+    }
+  }
+
+  @Test
+  void subscribersOfALargeRowWaitForTheBulkLink() {
+    try (BlockingCluster cluster = new BlockingCluster(1, 1, Map.of())) {
+      VertexId vertex = BlockingCluster.findVertex("account", 0);
+      cluster.write(List.of(Mutations.putVertex(vertex, Map.of("note", "x".repeat(VALUE_BYTES)))));
+      int leaderId = cluster.findLeader(0).orElseThrow();
+      SimulatedProcess leader = cluster.cluster.getMachine(leaderId).process;
+      long earlierBytes = leader.sentLiveBytes;
+      // All replies together need 10 s, which is twice the timeout of a fetch.
+      cluster.cluster.network.bulkBytesPerSecond = 10L * VALUE_BYTES;
+      SubscribeRequest.Builder request =
+          SubscribeRequest.newBuilder().setFrom(SubscribeRequest.From.SNAPSHOT);
+
+      List<RecordingSubscriber> subscribers =
+          Stream.generate(() -> cluster.subscribe(leaderId % 3 + 1, request)).limit(100).toList();
+      cluster.runFor(Duration.ofSeconds(15));
+
+      assertThat(leader.sentLiveBytes - earlierBytes).isLessThan(2L * VALUE_BYTES);
+      for (RecordingSubscriber subscriber : subscribers) {
+        assertThat(subscriber.isClosed).isFalse();
+        assertThat(subscriber.batches.stream().mapToInt(StreamBatch::getRowsCount).sum()).isOne();
+        assertThat(subscriber.batches)
+            .map(StreamBatch::getType)
+            .startsWith(StreamBatch.Type.SNAPSHOT_BEGIN)
+            .containsOnlyOnce(StreamBatch.Type.SNAPSHOT_BEGIN, StreamBatch.Type.SNAPSHOT_END);
       }
     }
   }
