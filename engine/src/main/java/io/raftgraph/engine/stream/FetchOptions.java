@@ -9,6 +9,7 @@ import io.raftgraph.protocol.wire.WireWriter;
  * @param endSequence no later change is returned
  * @param maxBytes a reply ends with the item that reaches this size
  * @param group if not empty, the fetch fails once an epoch above {@code epoch} owns the shard
+ * @param isProbe whether the fetch only describes a group, so that no consumer sees its result
  */
 record FetchOptions(
     ChangeFilter filter,
@@ -16,11 +17,21 @@ record FetchOptions(
     int maxBytes,
     String group,
     long epoch,
-    boolean hasRowTokens) {
+    boolean hasRowTokens,
+    boolean isProbe) {
+  FetchOptions(
+      ChangeFilter filter,
+      long endSequence,
+      int maxBytes,
+      String group,
+      long epoch,
+      boolean hasRowTokens) {
+    this(filter, endSequence, maxBytes, group, epoch, hasRowTokens, false);
+  }
 
   FetchOptions limitBytes(int limitBytes) {
     return new FetchOptions(
-        filter, endSequence, Math.min(maxBytes, limitBytes), group, epoch, hasRowTokens);
+        filter, endSequence, Math.min(maxBytes, limitBytes), group, epoch, hasRowTokens, isProbe);
   }
 
   void writeTo(WireWriter output) {
@@ -30,7 +41,8 @@ record FetchOptions(
         .writeVarint(maxBytes)
         .writeString(group)
         .writeVarint(epoch)
-        .writeBoolean(hasRowTokens);
+        .writeBoolean(hasRowTokens)
+        .writeBoolean(isProbe);
   }
 
   static FetchOptions readFrom(WireReader input) {
@@ -40,6 +52,7 @@ record FetchOptions(
         input.readVarint32(),
         input.readString(),
         input.readVarint(),
+        input.readBoolean(),
         input.readBoolean());
   }
 }

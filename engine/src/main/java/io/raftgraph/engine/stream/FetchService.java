@@ -5,6 +5,7 @@ import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.ReplicaListener;
 import io.raftgraph.engine.shard.Replicas;
+import io.raftgraph.engine.shard.Waiter;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.raft.Entry;
@@ -128,12 +129,23 @@ final class FetchService implements ReplicaListener {
     }
     FetchRequest request = FetchRequest.readFrom(input);
     StreamErrors.checkHistory(replica, request.position());
+    startFetch(replica, caller, request, false);
+  }
+
+  private void startFetch(
+      Replica replica, Caller caller, FetchRequest request, boolean hasReadIndex) {
     FetchOptions options = request.options();
     if (!options.group().isEmpty()
         && GroupPositions.isFenced(replica, options.group(), options.epoch())) {
       caller.fail(StreamErrors.createFencedError(replica.getShard(), options.epoch()));
     } else if (request.position().isInSnapshot()) {
       SnapshotFetch.start(replica, caller, request, history, views);
+    } else if (!options.group().isEmpty()
+        && !hasReadIndex
+        && GroupPositions.getAppliedEpoch(replica, options.group()) < options.epoch()) {
+      // A retention floor at which the group's former owner discarded its state may be unapplied.
+      replica.awaitReadIndex(
+          Waiter.of(() -> startFetch(replica, caller, request, true), caller::redirect));
     } else {
       new ChangeFetch(this, openFeed(replica), caller, request).run();
     }

@@ -16,7 +16,7 @@ import java.util.function.Consumer;
 final class GroupDescription {
   /** Makes a fetch return at most one change. */
   private static final FetchOptions PROBE_OPTIONS =
-      new FetchOptions(ChangeFilter.ALL, Long.MAX_VALUE, 1, "", 0, false);
+      new FetchOptions(ChangeFilter.ALL, Long.MAX_VALUE, 1, "", 0, false, true);
 
   private final EngineLoop loop;
   private final ClusterClock clock;

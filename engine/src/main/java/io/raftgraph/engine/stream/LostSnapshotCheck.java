@@ -6,6 +6,7 @@ import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
+import io.raftgraph.engine.shard.Waiter;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
@@ -19,11 +20,13 @@ final class LostSnapshotCheck {
 
   private final Replica leader;
   private final Caller caller;
+  private final FetchRequest fetch;
   private int remainingCount;
 
-  private LostSnapshotCheck(Replica leader, Caller caller, int memberCount) {
+  private LostSnapshotCheck(Replica leader, Caller caller, FetchRequest fetch, int memberCount) {
     this.leader = leader;
     this.caller = caller;
+    this.fetch = fetch;
     this.remainingCount = memberCount;
   }
 
@@ -38,14 +41,14 @@ final class LostSnapshotCheck {
   }
 
   /**
-   * Fails {@code caller} if all members lack the snapshot at {@code index}; otherwise runs {@code
+   * Fails {@code caller} if all members lack the snapshot of {@code fetch}; otherwise runs {@code
    * redirect}. A member that has been silent for a lease lacks it, or renewals would keep the
    * consumer waiting for as long as that node is down.
    */
-  static void start(Replica leader, Caller caller, long index, Runnable redirect) {
+  static void start(Replica leader, Caller caller, FetchRequest fetch, Runnable redirect) {
     EngineLoop loop = leader.getLoop();
     List<Integer> members = leader.getRaft().configuration().members();
-    LostSnapshotCheck check = new LostSnapshotCheck(leader, caller, members.size());
+    LostSnapshotCheck check = new LostSnapshotCheck(leader, caller, fetch, members.size());
     for (int nodeId : members) {
       loop.getCalls()
           .callNode(
@@ -54,7 +57,7 @@ final class LostSnapshotCheck {
               LACKS_SNAPSHOT,
               loop.getNowNs() + TIMEOUT_NS,
               ShardCall.of(
-                  request -> request.writeVarint(index),
+                  request -> request.writeVarint(fetch.position().index()),
                   reply -> check.countAnswer(reply.readBoolean(), redirect),
                   _ -> check.countAnswer(isSilentForALease(loop, nodeId), redirect)));
     }
@@ -75,11 +78,28 @@ final class LostSnapshotCheck {
     } else if (--remainingCount == 0) {
       if (leader.isClosed()) {
         redirect.run();
+      } else if (fetch.options().isProbe()) {
+        // The pin still holds the log for a consumer that has received all rows.
+        failFetch();
       } else {
-        caller.fail(
-            StreamErrors.createExpiredError(
-                "the snapshot of token", PositionFinder.getEarliest(leader)));
+        leader.awaitWritable(Waiter.of(() -> deletePin(redirect), redirect));
       }
     }
+  }
+
+  /**
+   * The consumer may discard its state, so a silent member that returns must not serve its token.
+   */
+  private void deletePin(Runnable redirect) {
+    leader
+        .getEvaluator()
+        .setSystemValue(SnapshotPin.createKey(PinLease.getPinId(fetch.position())), null);
+    leader.awaitCommit(Waiter.of(this::failFetch, redirect));
+  }
+
+  private void failFetch() {
+    caller.fail(
+        StreamErrors.createExpiredError(
+            "the snapshot of token", PositionFinder.getEarliest(leader)));
   }
 }

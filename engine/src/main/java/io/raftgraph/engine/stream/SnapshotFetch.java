@@ -103,8 +103,7 @@ final class SnapshotFetch implements HistoryReader.Read {
       }
       history.submitRead(new SnapshotFetch(replica.getLoop(), caller, request, view));
     } else if (replica.isLeader()) {
-      LostSnapshotCheck.start(
-          replica, caller, snapshotPosition.index(), () -> redirectFetch(replica, caller));
+      LostSnapshotCheck.start(replica, caller, request, () -> redirectFetch(replica, caller));
     } else {
       redirectFetch(replica, caller);
     }

@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SnapshotMoveTest {
   @AutoClose
@@ -76,6 +78,43 @@ class SnapshotMoveTest {
     streams.scheduler.runFor(2 * SECOND_NS);
 
     assertThat(resumed.error.getCode()).isEqualTo(ErrorCode.TOKEN_EXPIRED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void returningHolderServesASnapshotOnlyIfNoConsumerSawItExpire(boolean hasSubscribed) {
+    List<Machine> holders = getMembers().stream().map(streams.cluster::getMachine).toList();
+    RecordingSubscriber bootstrap = drainNodesDuringBootstrap(List.of());
+    bootstrap.disconnect();
+    String token = bootstrap.getToken();
+    var resume = SubscribeRequest.newBuilder().setToken(token);
+    var claim =
+        ScriptedStreams.createClaim(
+            "index", streams.joinGroup("index", "member", SubscribeRequest.From.SNAPSHOT));
+    streams.subscribe(holders.getFirst(), claim.setToken(token)).disconnect();
+    streams.acknowledgeToken(claim, token);
+    RenewSnapshotRequest renewal = RenewSnapshotRequest.newBuilder().setToken(token).build();
+    for (Machine holder : holders.subList(0, 2)) {
+      streams.scheduler.runFor(2 * SECOND_NS);
+      streams.cluster.crashNode(holder, SECOND_NS / 10);
+      streams.scheduler.runFor(3 * SECOND_NS);
+      streams.requireSuccess(renewal);
+    }
+    Runnable heal = streams.cluster.network.isolateMachine(holders.getLast());
+    for (int count = 0; count < 3; count++) {
+      streams.scheduler.runFor(5 * SECOND_NS);
+      streams.requireSuccess(renewal);
+    }
+    assertThat(streams.describeGroup("index").getShards(0).getExpired()).isTrue();
+    if (hasSubscribed) {
+      assertThat(streams.readToEnd(resume).error.getCode()).isEqualTo(ErrorCode.TOKEN_EXPIRED);
+    }
+
+    heal.run();
+    streams.scheduler.runFor(3 * SECOND_NS);
+
+    assertThat(streams.subscribe(holders.getLast(), resume).error.getCode())
+        .isEqualTo(hasSubscribed ? ErrorCode.TOKEN_EXPIRED : ErrorCode.ERROR_CODE_UNSPECIFIED);
   }
 
   private List<String> readKeys(String token) {

@@ -248,6 +248,25 @@ class StreamPinTest {
     assertThat(streams.describeGroup("risk").getShards(0).getToken()).isEqualTo(token);
   }
 
+  @Test
+  void expiredLogTokenOfAGroupDoesNotResumeOnALaggingReplica() {
+    var oldClaim = createClaim("risk", streams.joinGroup("risk", "old", From.LATEST));
+    streams.readToEnd(oldClaim);
+    streams.putVertex("expired");
+    scheduler.runFor(7 * SECOND_NS / 2);
+    Machine follower = streams.findFollower();
+    follower.stallsWalSyncs = true;
+    streams.runUntil(() -> getFloorSequence() == 2);
+    assertThat(streams.readToEnd(oldClaim).error.getCode()).isEqualTo(ErrorCode.TOKEN_EXPIRED);
+    streams.leaveGroup("risk", "old");
+    var claim = createClaim("risk", streams.joinGroup("risk", "new", From.LATEST));
+
+    RecordingSubscriber nextOwner = streams.subscribe(follower, claim);
+
+    assertThat(RetentionFloor.read(follower.process.findReplica(0).getState()).sequence()).isOne();
+    assertThat(nextOwner.error.getCode()).isEqualTo(ErrorCode.TOKEN_EXPIRED);
+  }
+
   /** Returns the token of the SNAPSHOT_BEGIN of a new bootstrap. */
   private String beginSnapshot(SubscribeRequest.Builder claim) {
     return subscribeUntil(claim.clone().setFrom(From.SNAPSHOT), StreamBatch.Type.SNAPSHOT_BEGIN)
