@@ -52,7 +52,7 @@ final class MembershipChanges {
             + rack
             + "'; use a new id for another rack");
     checkAddresses(map, node);
-    map.putNode(node);
+    map.putNode(node.toBuilder().setDraining(map.getNode(node.getId()).getDraining()).build());
   }
 
   private static void drainNode(MapEditor map, int nodeId) {

@@ -69,6 +69,17 @@ class MovePlannerTest {
   }
 
   @Test
+  void updateOfANodesAddressesKeepsItsDrain() {
+    MapEditor map = new MapEditor(createMap(6, 8));
+    MembershipChanges.applyChange(map, MembershipChange.newBuilder().setDrainNode(1).build());
+
+    MembershipChanges.applyChange(
+        map, MembershipChange.newBuilder().setUpdateNode(createNode(1)).build());
+
+    assertThat(map.getNode(1).getDraining()).isTrue();
+  }
+
+  @Test
   void drainOfLastNodeOfRackIsRefused() {
     MapEditor map = new MapEditor(createMap(4, 8));
 
