@@ -47,11 +47,13 @@ final class MembershipController {
 
   private final EngineLoop loop;
   private final VersionAnnouncer announcer;
+  private final DiskStallReports stallReports;
   private final long deadTimeoutNs;
 
   MembershipController(EngineLoop loop, VersionAnnouncer announcer) {
     this.loop = loop;
     this.announcer = announcer;
+    this.stallReports = new DiskStallReports(loop);
     this.deadTimeoutNs =
         Math.max(
             MAX_RESPONSIVE_SILENCE_NS,
@@ -126,9 +128,22 @@ final class MembershipController {
 
   private void planMoves(MapEditor map) {
     if (map.getNodes().stream().noneMatch(node -> isAwaitingFirstReply(node.getId()))) {
+      undoMovesToStalledDisks(map);
       new MovePlanner(
-              map, this::isResponsive, nodeId -> announcer.getSilenceNs(nodeId) > deadTimeoutNs)
+              map,
+              nodeId -> isResponsive(nodeId) && stallReports.getStallDurationNs(nodeId) == 0,
+              nodeId -> announcer.getSilenceNs(nodeId) > deadTimeoutNs)
           .planMoves();
+    }
+  }
+
+  /** Treats a stalled destination like a dead one. Its other replicas stay until it is drained. */
+  private void undoMovesToStalledDisks(MapEditor map) {
+    for (int shard = 0; shard < map.getPlacements().size(); shard++) {
+      int joiningNode = map.getPlacements().get(shard).getJoiningNode();
+      if (stallReports.getStallDurationNs(joiningNode) > deadTimeoutNs) {
+        map.undoMove(shard);
+      }
     }
   }
 

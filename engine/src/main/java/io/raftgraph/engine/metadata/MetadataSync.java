@@ -10,7 +10,6 @@ import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.shard.SystemValueCalls;
-import io.raftgraph.engine.shard.WalStallMonitor;
 import io.raftgraph.graph.state.SystemValue;
 import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.protocol.v1.NodeInfo;
@@ -81,10 +80,8 @@ final class MetadataSync {
   void monitorStores(Runnable onStall) {
     // A node without replicas writes no WAL.
     loop.getNode()
-        .addProblemSource(
-            () ->
-                WalStallMonitor.listStallProblems(
-                    loop.getNodeId(), isStoring ? storeCheckCount * STORE_CHECK_INTERVAL_NS : 0));
+        .getDiskStalls()
+        .addSource(() -> isStoring ? storeCheckCount * STORE_CHECK_INTERVAL_NS : 0);
     loop.scheduleRepeating(
         STORE_CHECK_INTERVAL_NS,
         () -> {

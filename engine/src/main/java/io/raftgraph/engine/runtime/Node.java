@@ -30,6 +30,7 @@ public final class Node {
   private final NodeFailures failures;
   private final List<Supplier<List<Problem>>> problemSources = new CopyOnWriteArrayList<>();
   private final PeerHealth peerHealth;
+  private final DiskStalls diskStalls;
   private volatile long activeUntilNs;
   private volatile boolean isStopping;
   private volatile LongSupplier clusterTimeMs = () -> 0;
@@ -42,6 +43,8 @@ public final class Node {
     this.peerHealth = new PeerHealth(config.nodeId(), platform);
     addProblemSource(peerHealth::listProblems);
     addProblemSource(this::listShutdownProblems);
+    this.diskStalls = new DiskStalls(config.nodeId());
+    addProblemSource(diskStalls::listProblems);
 
     this.loopIndexByShard = assignLoops(config, new Topology(clusterMap));
     for (int index = 0; index < config.loopCount(); index++) {
@@ -111,6 +114,10 @@ public final class Node {
 
   public NodeFailures getFailures() {
     return failures;
+  }
+
+  public DiskStalls getDiskStalls() {
+    return diskStalls;
   }
 
   /** Adds the problems of {@code source} to {@code status}. The control loop calls it. */

@@ -3,9 +3,9 @@ package io.raftgraph.testing.simulation;
 import static io.raftgraph.testing.simulation.Scheduler.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.protocol.v1.MembershipChange;
-import io.raftgraph.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +34,35 @@ class StalledDiskTest {
   }
 
   @Test
+  void statusListsADiskOnceIfBothItsWalAndItsMapStall() {
+    ScriptedShard shard = new ScriptedShard(Map.of());
+    try (SimulatedCluster cluster = shard.cluster) {
+      cluster.getMachine(3).stallsWalSyncs = true;
+      cluster.getMachine(3).stallsBackgroundTasks = true;
+      shard.call(1, MembershipChange.newBuilder().setUndrainNode(1).build(), ClusterMap.parser());
+      shard.scheduler.runFor(10 * SECOND_NS);
+
+      assertThat(shard.describeProblems(1)).containsOnlyOnce("The disk of node 3");
+    }
+  }
+
+  @Test
+  void undoneMoveRestartsWhenTheDiskOfItsDestinationRecovers() {
+    ScriptedShard shard = new ScriptedShard(Map.of("node.dead.timeout", "10s"));
+    try (SimulatedCluster cluster = shard.cluster) {
+      Topology topology = cluster.getMachine(3).process.getTopology();
+      drainNodeToStalledDisk(shard);
+      shard.simulation.clients.stopLoad();
+      shard.runUntil(() -> !topology.getReplicaNodes(0).contains(4));
+
+      cluster.getMachine(4).stallsBackgroundTasks = false;
+      shard.runUntil(() -> !topology.getReplicaNodes(0).contains(1));
+
+      assertThat(shard.getReplica(cluster.getMachine(4)).getLog().getFirstIndex()).isOne();
+    }
+  }
+
+  @Test
   void statusNamesAnEmptyDestinationWhoseDiskStalls() {
     ScriptedShard shard = new ScriptedShard(Map.of());
     try (SimulatedCluster _ = shard.cluster) {
@@ -44,7 +73,6 @@ class StalledDiskTest {
   }
 
   @Test
-  @ExpectedFailure("a move waits for a running destination whose disk stalls")
   void moveLeavesADestinationWhoseDiskStalls() {
     ScriptedShard shard = new ScriptedShard(Map.of("node.dead.timeout", "10s"));
     try (SimulatedCluster cluster = shard.cluster) {
