@@ -202,6 +202,22 @@ class RevocationIT {
   }
 
   @Test
+  @ExpectedFailure("A node that missed an admin token's revocation still answers its DescribeNode")
+  void nodeThatMissedARevocationRefusesDescribeNode() {
+    try (TestCluster cluster = startCluster(3)) {
+      awaitAnswer(cluster, 3, "get", ROOT_TOKEN, "INVALID_ARGUMENT");
+      cluster.killNodes(3);
+      revokeRootToken(cluster);
+      cluster.getNetwork().isolate(3);
+      cluster.getLauncher().launchNodes(List.of(3));
+      awaitAnswer(cluster, 3, "get", ROOT_TOKEN, "security.credential_timeout");
+
+      assertThat(callMethod(cluster, 3, "describe_node", "{}", ROOT_TOKEN))
+          .containsAnyOf("UNAUTHENTICATED", "security.credential_timeout");
+    }
+  }
+
+  @Test
   void urlThatIsSentToTheGrpcPortIsNotLogged() throws IOException {
     try (TestCluster cluster = startCluster(1)) {
       HostPort address = HostPort.parse(cluster.getLauncher().getNode(1).grpcAddress());
