@@ -50,7 +50,7 @@ final class HistoryCheck {
           if (replica != null
               && replica.isCurrent()
               && !replica.getRaft().isRepairing()
-              && !RetentionFloor.needsBackfill(replica)) {
+              && hasRetainedLog(replica)) {
             Query.decode(body).encode(messenger.sendToShard(leaderId, shard, CONFIRMATION));
           }
         });
@@ -60,6 +60,14 @@ final class HistoryCheck {
           confirmedQueriesByShard.put(shard, Query.decode(body));
           onConfirmed.accept(shard);
         });
+  }
+
+  /** Returns whether {@code replica} holds every retained entry, without known damage. */
+  static boolean hasRetainedLog(Replica replica) {
+    long floorIndex = RetentionFloor.read(replica.getState()).index();
+    return !RetentionFloor.needsBackfill(replica)
+        && replica.getLog().getCorruptRanges().stream()
+            .allMatch(range -> range.end().index() < floorIndex);
   }
 
   /** Asks the joining node of {@code placement} for a confirmation. */

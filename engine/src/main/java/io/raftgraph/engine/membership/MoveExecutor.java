@@ -28,7 +28,9 @@ import org.jspecify.annotations.Nullable;
  * older cached map would undo the move.
  */
 final class MoveExecutor implements ReplicaListener {
+  /** Holds the version of the placement, and the destination and source of its move. */
   private static final String PLACEMENT_KEY = "placement";
+
   private static final long STEP_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final SnapshotMoveGuard snapshotGuard = new SnapshotMoveGuard();
@@ -74,19 +76,28 @@ final class MoveExecutor implements ReplicaListener {
     if (!replica.isWritable()) {
       return;
     }
-    if (placement.getVersion()
-        > readVersion(replica.getEvaluator().getSystemValue(PLACEMENT_KEY))) {
+    SystemValue storedPlacement = replica.getEvaluator().getSystemValue(PLACEMENT_KEY);
+    if (placement.getVersion() > readVersion(storedPlacement)) {
       replica
           .getEvaluator()
           .setSystemValue(
-              PLACEMENT_KEY, new WireWriter().writeVarint(placement.getVersion()).toByteArray());
+              PLACEMENT_KEY,
+              new WireWriter()
+                  .writeVarint(placement.getVersion())
+                  .writeVarint(placement.getJoiningNode())
+                  .writeVarint(findSourceNode(placement, storedPlacement))
+                  .toByteArray());
     }
     if (hasDrainingLearner(replica, placement)) {
       reportMove(replica, placement, Topology.NO_NODE);
     } else if (!isSatisfied(replica.getRaft().configuration(), placement)
         && placement.getVersion()
             == readVersion(replica.getState().getSystemValue(PLACEMENT_KEY))) {
-      int replacedNode = findReplacedNode(replica.getRaft().configuration(), placement);
+      int replacedNode =
+          findReplacedNode(
+              replica.getRaft().configuration(),
+              placement,
+              findSourceNode(placement, storedPlacement));
       if (replacedNode != Topology.NO_NODE) {
         if (!replica.getRaft().committedConfiguration().isVoter(replacedNode)) {
           reportMove(replica, placement, replacedNode);
@@ -102,11 +113,18 @@ final class MoveExecutor implements ReplicaListener {
    * Returns the node that the destination had replaced before {@code placement} undid its move, if
    * any. Such a move stands: only another one can remove the destination without losing a voter or
    * the retained log.
+   *
+   * @param sourceNode the source of the move, or {@link Topology#NO_NODE} to infer it from {@code
+   *     configuration}
    */
-  static int findReplacedNode(Configuration configuration, ShardPlacement placement) {
+  static int findReplacedNode(
+      Configuration configuration, ShardPlacement placement, int sourceNode) {
     if (placement.getJoiningNode() != placement.getLeavingNode()
         || !configuration.isVoter(placement.getJoiningNode())) {
       return Topology.NO_NODE;
+    }
+    if (placement.getNodesList().contains(sourceNode)) {
+      return configuration.isVoter(sourceNode) ? Topology.NO_NODE : sourceNode;
     }
     List<Integer> nonVoters =
         placement.getNodesList().stream().filter(nodeId -> !configuration.isVoter(nodeId)).toList();
@@ -211,6 +229,26 @@ final class MoveExecutor implements ReplicaListener {
       }
     }
     return raft.promoteLearner(placement.getJoiningNode(), leavingNode) == MembershipResult.DONE;
+  }
+
+  /**
+   * Returns the source of the move in {@code placement}, or {@link Topology#NO_NODE}. An undo
+   * overwrites the leaving node, so its source comes from {@code storedPlacement}.
+   */
+  private static int findSourceNode(
+      ShardPlacement placement, @Nullable SystemValue storedPlacement) {
+    if (placement.getJoiningNode() != placement.getLeavingNode()) {
+      return placement.getLeavingNode();
+    }
+    if (storedPlacement == null) {
+      return Topology.NO_NODE;
+    }
+    WireReader input = new WireReader(storedPlacement.bytes());
+    input.readVarint();
+    // Releases up to 0.2.0 stored only the version.
+    return input.hasRemaining() && input.readVarint32() == placement.getJoiningNode()
+        ? input.readVarint32()
+        : Topology.NO_NODE;
   }
 
   private static long readVersion(@Nullable SystemValue value) {

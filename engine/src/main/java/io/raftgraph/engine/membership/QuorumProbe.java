@@ -1,7 +1,6 @@
 package io.raftgraph.engine.membership;
 
 import io.raftgraph.engine.retention.ClusterCapacity;
-import io.raftgraph.engine.retention.RetentionFloor;
 import io.raftgraph.engine.runtime.Caller;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.MessageType;
@@ -75,7 +74,7 @@ final class QuorumProbe {
                         && !replica.getLoop().getNode().isStopping()
                         && replica.getAppliedState().getTerm() >= term
                         && !replica.getRaft().isRepairing()
-                        && !RetentionFloor.needsBackfill(replica)
+                        && HistoryCheck.hasRetainedLog(replica)
                         && !capacity.isDiskExhausted(replica.getLoop().getNodeId())) {
                       writeRoutes(replica, caller.reply());
                     } else {

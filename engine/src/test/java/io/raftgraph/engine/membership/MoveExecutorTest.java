@@ -31,6 +31,9 @@ class MoveExecutorTest {
   }
 
   private static int findReplacedNode(List<Integer> voters, List<Integer> learners) {
-    return MoveExecutor.findReplacedNode(new Configuration(1, voters, learners), UNDO);
+    Configuration configuration = new Configuration(1, voters, learners);
+    int inferredNode = MoveExecutor.findReplacedNode(configuration, UNDO, Topology.NO_NODE);
+    assertThat(MoveExecutor.findReplacedNode(configuration, UNDO, 2)).isEqualTo(inferredNode);
+    return inferredNode;
   }
 }

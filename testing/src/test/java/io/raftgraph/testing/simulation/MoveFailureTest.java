@@ -16,6 +16,8 @@ import io.raftgraph.protocol.v1.GetResponse;
 import io.raftgraph.protocol.v1.MembershipChange;
 import io.raftgraph.protocol.v1.NodeInfo;
 import io.raftgraph.protocol.v1.WriteResponse;
+import io.raftgraph.raft.RaftNode;
+import io.raftgraph.storage.segment.SegmentLog;
 import java.math.BigInteger;
 import java.time.Duration;
 import java.util.List;
@@ -23,6 +25,7 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -261,6 +264,92 @@ class MoveFailureTest {
   }
 
   @Test
+  void destinationWithADamagedSegmentVotesOnlyAfterItsRepair() {
+    ScriptedShard shard = new ScriptedShard(ScriptedShard.SLOW_BACKFILL_SETTINGS);
+    try (SimulatedCluster _ = shard.cluster) {
+      shard.simulation.clients.stopLoad();
+      Machine destination = replaceNode(shard, 1);
+      runInShortStepsUntil(
+          shard,
+          () ->
+              destination.process != null
+                  && destination.process.hasReplicaMatching(
+                      0,
+                      replica ->
+                          replica.getLog().getSegmentRanges().size() > 1
+                              && replica.getLog().getFirstIndex() == 1));
+      SegmentLog log = shard.corruptSealedSegments(destination);
+
+      runUntilVoter(shard, destination);
+
+      assertThat(log.getCorruptRanges()).isEmpty();
+    }
+  }
+
+  @Test
+  void undoDoesNotReplaceALearnerThatAnOverrideLeft() {
+    ScriptedShard shard = new ScriptedShard(Map.of());
+    try (SimulatedCluster cluster = shard.cluster) {
+      shard.simulation.clients.stopLoad();
+      Machine source = cluster.getMachine(1);
+      Machine survivor = cluster.getMachine(3);
+      cluster.getOtherMachines(survivor).forEach(shard::stopNode);
+      shard.forceLeader(survivor, 0);
+      shard.startNode(source);
+      RaftNode raft = shard.getReplica(survivor).getRaft();
+      shard.runUntil(() -> raft.configuration().isVoter(1));
+      shard.scheduler.runFor(5 * SECOND_NS);
+      Machine destination = replaceNode(shard, 1);
+      runInShortStepsUntil(shard, () -> raft.configuration().isVoter(4));
+      shard.stopNode(source);
+      shard.stopNode(destination);
+      shard.scheduler.runFor(5 * SECOND_NS);
+      assertThat(raft.configuration().voters()).containsExactly(1, 3, 4);
+      shard.forceLeader(survivor, 1);
+      shard.startNode(source);
+
+      shard.call(3, MembershipChange.newBuilder().setUndrainNode(1).build(), ClusterMap.parser());
+      shard.call(3, MembershipChange.newBuilder().setDrainNode(4).build(), ClusterMap.parser());
+      shard.scheduler.runFor(20 * SECOND_NS);
+
+      assertThat(survivor.process.getTopology().getReplicaNodes(0)).containsOnly(1, 2, 3);
+    }
+  }
+
+  @Test
+  void moveFromADeadNodeNeverLeavesOneOfTwoVoters() {
+    try (BlockingCluster cluster = new BlockingCluster(1, 2, Map.of())) {
+      cluster.runFor(Duration.ofSeconds(5));
+      // The nodes 1 and 3 share a rack.
+      int leader = 2;
+      RaftNode raft = cluster.getReplica(leader, 0).getRaft();
+      int source = raft.configuration().isVoter(1) ? 1 : 3;
+      int destination = source == 1 ? 3 : 1;
+      changeMembership(
+          cluster,
+          leader,
+          MembershipChange.newBuilder()
+              .setPreferLeader(MembershipChange.PreferLeader.newBuilder().setNode(leader)));
+      cluster.runUntil(raft::isLeader);
+      cluster.setNetworkDelay(destination, Duration.ofMillis(100));
+      changeMembership(cluster, leader, MembershipChange.newBuilder().setDrainNode(source));
+      SimulatedProcess process = cluster.cluster.getMachine(destination).process;
+      cluster.runUntil(() -> process.hasReplicaMatching(0, Replica::isCurrent));
+      assertThat(raft.configuration().voters()).containsOnly(leader, source);
+
+      // The leader detects the crash while the destination's confirmation is in transit.
+      cluster.crashNode(source, Duration.ofSeconds(20));
+      for (int stepIndex = 0; stepIndex < 100_000; stepIndex++) {
+        cluster.runFor(Duration.ofNanos(50 * Scheduler.MICROSECOND_NS));
+        assertThat(raft.configuration().voters()).hasSizeGreaterThan(1);
+      }
+
+      cluster.runFor(Duration.ofSeconds(30));
+      assertThat(raft.committedConfiguration().members()).containsOnly(leader, destination);
+    }
+  }
+
+  @Test
   void bothLostNodesAreReplacedAfterAnOverride() {
     ScriptedShard shard = new ScriptedShard(Map.of());
     try (SimulatedCluster cluster = shard.cluster) {
@@ -302,6 +391,15 @@ class MoveFailureTest {
     while (List.of(2, 3).stream()
         .map(nodeId -> shard.getReplica(shard.cluster.getMachine(nodeId)))
         .noneMatch(replica -> replica.getRaft().configuration().isVoter(machine.nodeId))) {
+      assertThat(shard.scheduler.getNowNs()).isLessThan(deadlineNs);
+      shard.scheduler.runFor(50 * Scheduler.MICROSECOND_NS);
+    }
+  }
+
+  /** Polls {@code condition} several times per network delay. */
+  private static void runInShortStepsUntil(ScriptedShard shard, BooleanSupplier condition) {
+    long deadlineNs = shard.scheduler.getNowNs() + 300 * SECOND_NS;
+    while (!condition.getAsBoolean()) {
       assertThat(shard.scheduler.getNowNs()).isLessThan(deadlineNs);
       shard.scheduler.runFor(50 * Scheduler.MICROSECOND_NS);
     }

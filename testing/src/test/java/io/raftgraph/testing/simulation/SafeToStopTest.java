@@ -8,6 +8,7 @@ import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.protocol.v1.MembershipChange;
 import io.raftgraph.protocol.v1.SafeToStopRequest;
 import io.raftgraph.protocol.v1.SafeToStopResponse;
+import io.raftgraph.storage.segment.SegmentLog;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -79,6 +80,21 @@ class SafeToStopTest {
       assertThat(shard.describeProblems(1)).contains("still copying the retained log");
 
       shard.runUntil(() -> shard.getReplica(rebuilt).getLog().getFirstIndex() == 1);
+      assertThat(isSafeToStop(shard, 1)).isTrue();
+    }
+  }
+
+  @Test
+  void replicaWithADamagedSegmentCountsOnlyAfterItsRepair() {
+    ScriptedShard shard = new ScriptedShard(ScriptedShard.SLOW_BACKFILL_SETTINGS);
+    try (SimulatedCluster cluster = shard.cluster) {
+      shard.simulation.clients.stopLoad();
+      SegmentLog log = shard.corruptSealedSegments(cluster.getMachine(3));
+
+      assertThat(isSafeToStop(shard, 1)).isFalse();
+      assertThat(isSafeToStop(shard, 3)).isTrue();
+
+      shard.runUntil(() -> log.getCorruptRanges().isEmpty());
       assertThat(isSafeToStop(shard, 1)).isTrue();
     }
   }

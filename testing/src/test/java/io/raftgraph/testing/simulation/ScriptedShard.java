@@ -11,6 +11,8 @@ import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.Problem;
 import io.raftgraph.protocol.v1.StatusRequest;
 import io.raftgraph.protocol.v1.StatusResponse;
+import io.raftgraph.storage.segment.SegmentLog;
+import io.raftgraph.storage.segment.SegmentRange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -78,6 +80,19 @@ final class ScriptedShard {
       assertThat(scheduler.getNowNs()).isLessThan(deadlineNs);
       scheduler.runFor(DELAY_NS / 10);
     }
+  }
+
+  /** Flips a bit in each sealed segment of {@code machine}, and returns the log after a scrub. */
+  SegmentLog corruptSealedSegments(Machine machine) {
+    SegmentLog log = getReplica(machine).getLog();
+    List<SegmentRange> ranges = log.getSegmentRanges();
+    machine.hasFlippedBit = true;
+    for (SegmentRange range : ranges.subList(0, ranges.size() - 1)) {
+      machine.disk.flipBit(log.getPath(range), range.getSizeBytes() / 2 * Byte.SIZE);
+      log.verifySegment(range.start());
+    }
+    assertThat(log.getCorruptRanges()).isNotEmpty();
+    return log;
   }
 
   void sendWrite(Machine machine) {
