@@ -142,8 +142,7 @@ final class MoveExecutor implements ReplicaListener {
     int joiningNode = placement.getJoiningNode();
     return joiningNode != placement.getLeavingNode()
         && !leader.getRaft().configuration().isVoter(joiningNode)
-        && leader.getLoop().getTopology().getClusterMap().getNodesList().stream()
-            .anyMatch(node -> node.getId() == joiningNode && node.getDraining());
+        && leader.getLoop().getTopology().isDraining(joiningNode);
   }
 
   private static void reportMove(Replica leader, ShardPlacement placement, int removedNode) {

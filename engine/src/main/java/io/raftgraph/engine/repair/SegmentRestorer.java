@@ -1,6 +1,7 @@
 package io.raftgraph.engine.repair;
 
 import io.raftgraph.engine.background.BackgroundQueue;
+import io.raftgraph.engine.membership.MembershipService;
 import io.raftgraph.engine.retention.HistoryLosses;
 import io.raftgraph.engine.retention.RetentionFloor;
 import io.raftgraph.engine.runtime.EngineLoop;
@@ -435,7 +436,10 @@ final class SegmentRestorer implements ReplicaListener {
     List<Integer> peers = receiver.selectPeers(replica.getRaft().configuration().members());
     // Learners need not answer. An override turns dead voters into learners, whose removal waits
     // for the backfill.
-    List<Integer> voters = receiver.selectPeers(replica.getRaft().configuration().voters());
+    List<Integer> voters =
+        receiver.selectPeers(replica.getRaft().configuration().voters()).stream()
+            .filter(nodeId -> !isDeadAndDraining(nodeId))
+            .toList();
     ManifestQuery.start(
         receiver,
         peers,
@@ -452,6 +456,16 @@ final class SegmentRestorer implements ReplicaListener {
                                   && !manifest.hasQuarantinedEntry()));
           onResult.accept(manifests);
         });
+  }
+
+  /**
+   * The removal of such a voter waits for the backfill too. Silence alone gives up no entry,
+   * because the node may return with the last copy.
+   */
+  private boolean isDeadAndDraining(int nodeId) {
+    return loop.getNode().getPeerHealth().getUnansweredNs(nodeId)
+            >= loop.getSettings().get(MembershipService.DEAD_NODE_TIMEOUT).toNanos()
+        && loop.getTopology().isDraining(nodeId);
   }
 
   /** Gives up an entry that every peer has repeatedly answered that it lacks. */

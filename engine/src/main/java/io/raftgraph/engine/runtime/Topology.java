@@ -104,6 +104,12 @@ public final class Topology {
     return clusterMap;
   }
 
+  /** Returns whether an operator is draining, removing or replacing {@code nodeId}. */
+  public boolean isDraining(int nodeId) {
+    return getClusterMap().getNodesList().stream()
+        .anyMatch(node -> node.getId() == nodeId && node.getDraining());
+  }
+
   /** Returns the number of graph shards, which never changes. */
   public int getShardCount() {
     return leaders.length - 1;

@@ -25,10 +25,10 @@ class HistoryLossTest {
 
   @Test
   void followerReportsLostEntriesWhileLeaderStillBackfills() {
-    installSnapshot(follower, true);
+    shard.installSnapshot(follower, true);
     shard.scheduler.runFor(3 * SECOND_NS);
-    installSnapshot(otherFollower, true);
-    installSnapshot(leader, true);
+    shard.installSnapshot(otherFollower, true);
+    shard.installSnapshot(leader, true);
     shard.simulation.clients.stopLoad();
     shard.runUntil(() -> shard.getReplica(leader).isLeader());
     assertThat(shard.getFloorIndex(leader)).isEqualTo(1);
@@ -43,10 +43,10 @@ class HistoryLossTest {
 
   @Test
   void entriesInQuarantinedSegmentsOfBackfillingPeerAreNotGivenUp() {
-    installSnapshot(leader, true);
-    installSnapshot(follower, true);
+    shard.installSnapshot(leader, true);
+    shard.installSnapshot(follower, true);
     shard.scheduler.runFor(2 * SECOND_NS);
-    installSnapshot(otherFollower, false);
+    shard.installSnapshot(otherFollower, false);
     shard.simulation.clients.stopLoad();
     assertThat(shard.cluster.getMachines()).allMatch(machine -> getFirstIndex(machine) > 1);
 
@@ -58,7 +58,7 @@ class HistoryLossTest {
 
   @Test
   void survivorOfAnOverrideGivesUpEntriesWithoutTheDeadMembers() {
-    installSnapshot(follower, true);
+    shard.installSnapshot(follower, true);
     shard.stopNode(leader);
     shard.stopNode(otherFollower);
     shard.forceLeader(follower, 0);
@@ -67,21 +67,6 @@ class HistoryLossTest {
       shard.runUntil(() -> shard.getFloorIndex(follower) > 1);
       assertThat(shard.getFloorIndex(follower)).isEqualTo(getFirstIndex(follower));
     }
-  }
-
-  private void installSnapshot(Machine machine, boolean wipesDisk) {
-    if (wipesDisk) {
-      // Refused until the previously wiped node has recovered.
-      shard.runUntil(
-          () ->
-              machine.process == null
-                  || shard.simulation.faults.damage.wipeDisk(machine, SECOND_NS));
-    } else {
-      shard.stopNode(machine);
-      shard.scheduler.runFor(15 * SECOND_NS);
-    }
-    shard.startNode(machine);
-    shard.runUntil(() -> shard.getReplica(machine).isCurrent() && getFirstIndex(machine) > 1);
   }
 
   private long getFirstIndex(Machine machine) {

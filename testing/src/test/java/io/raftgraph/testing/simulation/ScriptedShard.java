@@ -95,6 +95,20 @@ final class ScriptedShard {
     return log;
   }
 
+  void installSnapshot(Machine machine, boolean wipesDisk) {
+    if (wipesDisk) {
+      // Refused until the previously wiped node has recovered.
+      runUntil(
+          () -> machine.process == null || simulation.faults.damage.wipeDisk(machine, SECOND_NS));
+    } else {
+      stopNode(machine);
+      scheduler.runFor(15 * SECOND_NS);
+    }
+    startNode(machine);
+    runUntil(
+        () -> getReplica(machine).isCurrent() && getReplica(machine).getLog().getFirstIndex() > 1);
+  }
+
   void sendWrite(Machine machine) {
     simulation.clients.sendOnce(
         machine.process,
