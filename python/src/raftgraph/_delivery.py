@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections import deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Literal
@@ -11,6 +11,9 @@ from raftgraph import _schema, messages
 from raftgraph._decoding import decode_message
 
 StreamBatch = _schema.get_message_class("StreamBatch")
+
+# The most that one shard queues ahead of the others, unless a single batch is larger.
+_MAX_SHARD_QUEUE_BYTES = 64 << 10
 
 
 @dataclass(frozen=True, slots=True)
@@ -46,10 +49,14 @@ class Delivery:
 
 
 class DeliveryQueue:
-    """The credits of the subscriptions bound its size."""
+    """Delivers in order of arrival, except that a shard's backlog enters the queue only as its
+    earlier batches leave. The credits of the subscriptions bound its size.
+    """
 
     def __init__(self) -> None:
         self._deliveries: deque[Delivery] = deque()
+        self._queued_bytes_by_shard: Counter[int] = Counter()
+        self._backlogs_by_shard: defaultdict[int, deque[Delivery]] = defaultdict(deque)
         self._has_changed = asyncio.Event()
         self._failure: BaseException | None = None
         self.current: Delivery | None = None
@@ -60,19 +67,45 @@ class DeliveryQueue:
     def add_delivery(self, delivery: Delivery) -> None:
         if delivery.is_revocation:
             self._deliveries.appendleft(delivery)
+            self._queued_bytes_by_shard[delivery.shard] += len(delivery.encoded_batch)
         else:
-            self._deliveries.append(delivery)
+            self._backlogs_by_shard[delivery.shard].append(delivery)
+            self._enqueue_backlog(delivery.shard)
         self._has_changed.set()
 
+    def _enqueue_backlog(self, shard: int) -> None:
+        backlog = self._backlogs_by_shard[shard]
+        while backlog:
+            queued_bytes = self._queued_bytes_by_shard[shard]
+            total_bytes = queued_bytes + len(backlog[0].encoded_batch)
+            if queued_bytes and total_bytes > _MAX_SHARD_QUEUE_BYTES:
+                return
+            self._queued_bytes_by_shard[shard] = total_bytes
+            self._deliveries.append(backlog.popleft())
+
+    def _dequeue_delivery(self) -> Delivery:
+        delivery = self._deliveries.popleft()
+        self._queued_bytes_by_shard[delivery.shard] -= len(delivery.encoded_batch)
+        self._enqueue_backlog(delivery.shard)
+        return delivery
+
     def replace_delivery(self, queued: Delivery, replacement: Delivery) -> bool:
-        """Returns whether `queued` was still waiting."""
+        """Returns whether `queued`, the last delivery of its shard, was still waiting."""
+        backlog = self._backlogs_by_shard[queued.shard]
+        if backlog and backlog[-1] is queued:
+            backlog[-1] = replacement
+            return True
         if queued not in self._deliveries:
             return False
         self._deliveries[self._deliveries.index(queued)] = replacement
+        added_bytes = len(replacement.encoded_batch) - len(queued.encoded_batch)
+        self._queued_bytes_by_shard[queued.shard] += added_bytes
         return True
 
     def discard_shard(self, shard: int) -> None:
         self._deliveries = deque(item for item in self._deliveries if item.shard != shard)
+        self._queued_bytes_by_shard[shard] = 0
+        self._backlogs_by_shard[shard].clear()
 
     def end_deliveries(self, failure: BaseException | None = None) -> None:
         self._failure = self._failure or failure
@@ -107,5 +140,5 @@ class DeliveryQueue:
             await self._has_changed.wait()
         if self.ended.is_set():
             return None
-        self.current = self.current or self._deliveries.popleft()
+        self.current = self.current or self._dequeue_delivery()
         return self.current
