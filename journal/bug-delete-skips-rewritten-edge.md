@@ -9,4 +9,5 @@
 - Rejected: No bound for that source, as in an erasure. It would delete puts that follow the source's return.
 - Cost: Such a delete is not queued, so the client must retry it.
 - Limit, by reading: The rule does not cover a rewrite by `verify --repair-edges` while no repair is pending, or an edge without an in half.
+  The [logged deferral](bug-undelivered-rewrite-recreates-erased-vertex.md) covers both.
 - Test: `BlockedRepairTest.deleteIncludesAnEdgeWhoseRewriteIsInterrupted`.

@@ -6,4 +6,4 @@
 - Fix: A leader that finds such a delete defers new ones of that vertex for 3 s, and the page is repeated after 1 s.
 - Rejected: Ignoring the deletes that do not select the edge. Deletes of the same label with another time window would still overlap, and the halves' timestamps may differ.
 - Cost: While a delete of a vertex with a mismatched edge waits for a failed shard, that vertex's other deletes get `UNAVAILABLE`.
-- Test: `DeletionOverrideTest.overlappingDeletesOfTheSourceDoNotStarveTheRepair`, and the same for the target.
+- Test: `DeletionOverrideTest.overlappingDeletesOfTheSourceDoNotStarveTheRepair`, the same for the target, and `overlappingDeletesOfInEdgesDoNotStarveTheRepair`.

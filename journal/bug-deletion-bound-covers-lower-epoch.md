@@ -7,5 +7,5 @@
 - Fix: `OverrideState.isVersionWithinBound` orders versions only within an epoch and between generations. The repair after a switch uses it too,
   and so rewrites the in halves that the next bound would not cover.
 - Rejected: Lowering the bounds of running deletions at the switch. They would no longer cover the halves of the higher epoch.
-- Limit, by reading: A deletion that spans a switch leaves the edges that the other history has put.
+- Limit: A deletion that spans a switch [can leave the edges that the other history has put](bug-erasure-skips-edges-of-concurrent-history.md).
 - Test: `ConcurrentOverrideTest.deletionThatSpansASwitchToALowerEpochKeepsALaterPut`.

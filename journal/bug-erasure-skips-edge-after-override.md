@@ -13,7 +13,7 @@
   It delays those answers, asks the target for its running deletes, and rewrites in the same term. A deletion that began before that question is reported or
   deferred by the leader that answers it. Any other, also on a later leader, sends its flush after the lock was taken, and so receives the mirror first.
   `verify --repair-edges` had skipped the check, and now obeys it. An edge that is being deleted no longer prevents the rewrites of the others in its page.
-- Rejected: A durable deferral in the target. A new leader would also have to fence the delayed request at the source, durably, and an override loses either record.
+- Rejected: A [durable deferral](bug-undelivered-rewrite-recreates-erased-vertex.md) in the target instead of the lock. A new leader would also have to fence the delayed request at the source, durably, and an override loses either record.
 - A delete without `erase` needed [another rule](bug-delete-skips-rewritten-edge.md). See also [the repair](bug-repair-recreates-erased-vertex.md).
 - Cost: A deletion's flush waits for a running rewrite into its shard: two commits and a call. `verify --repair-edges` fails if a mismatched edge's vertex is being deleted.
 - Test: `DeletionOverrideTest`, which injects the request at 200 offsets from an erasure, with and without leader failures. A delete that never ends was suspected too, but did not show.

@@ -8,10 +8,12 @@ import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.shard.LeaderCalls;
+import io.raftgraph.engine.shard.LeaderScope;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.shard.Waiter;
 import io.raftgraph.graph.state.Deletion;
+import io.raftgraph.graph.state.EdgeListId;
 import io.raftgraph.graph.state.Evaluator;
 import io.raftgraph.graph.state.ShardState;
 import io.raftgraph.graph.store.EdgeDirection;
@@ -24,6 +26,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -37,7 +40,8 @@ import java.util.stream.Collectors;
  *
  * <ol>
  *   <li>The source's leader locks the target's flushes, with one of which each deletion begins.
- *   <li>The target's leader reports its running deletions, and defers those that began earlier.
+ *   <li>The target's leader reports its running deletions, and logs a deferral of new ones ({@link
+ *       RewriteDeferrals}).
  *   <li>The source's leader rewrites the other edges in the same term, and unlocks after the
  *       commit.
  * </ol>
@@ -94,6 +98,11 @@ final class EdgeRewrites {
   }
 
   static void install(Replicas replicas, Mirrors mirrors, Deletions deletions) {
+    LeaderScope<RewriteDeferrals> deferrals =
+        new LeaderScope<>(
+            replicas,
+            leader -> new RewriteDeferrals(leader, mirrors.getInboundFlush(leader)),
+            RewriteDeferrals::close);
     LeaderCalls.register(
         replicas,
         REWRITE_EDGES,
@@ -102,7 +111,8 @@ final class EdgeRewrites {
     LeaderCalls.register(
         replicas,
         CHECK_TARGETS,
-        (leader, caller, input) -> checkTargets(mirrors, deletions, leader, caller, input));
+        (leader, caller, input) ->
+            checkTargets(mirrors, deletions, deferrals.get(leader), leader, caller, input));
   }
 
   /** Returns one {@link #REWRITE_EDGES} request per pair of shards. */
@@ -143,7 +153,12 @@ final class EdgeRewrites {
   }
 
   private static void checkTargets(
-      Mirrors mirrors, Deletions deletions, Replica leader, Caller caller, WireReader input) {
+      Mirrors mirrors,
+      Deletions deletions,
+      RewriteDeferrals deferrals,
+      Replica leader,
+      Caller caller,
+      WireReader input) {
     Evaluator evaluator = leader.getEvaluator();
     long sourceHistory = input.readVarint();
     // The mirror of each out half has created its target vertex. Unless this shard has lost writes
@@ -152,7 +167,7 @@ final class EdgeRewrites {
     List<EdgeHalf> halves = EdgeCalls.decodeHalves(input);
     Set<EdgeHalf> halvesBeingDeleted = drainDeletions(deletions, leader, halves, EdgeDirection.IN);
     WireWriter states = new WireWriter();
-    List<Slice> deferredTargets = new ArrayList<>();
+    Set<EdgeListId> deferredLists = new LinkedHashSet<>();
     for (EdgeHalf half : halves) {
       if (halvesBeingDeleted.contains(half)) {
         states.writeByte(TargetState.BEING_DELETED.ordinal());
@@ -161,20 +176,15 @@ final class EdgeRewrites {
       boolean isDeleted =
           isIntact && half.direction() == EdgeDirection.OUT && !evaluator.hasVertex(half.target());
       states.writeByte((isDeleted ? TargetState.DELETED : TargetState.NOT_DELETED).ordinal());
-      deferredTargets.add(half.target());
+      deferredLists.add(new EdgeListId(half.target(), EdgeDirection.IN, half.label()));
     }
 
     // Later leaders must also know that this repair is pending.
     int sourceShard = leader.getState().getShardOf(halves.getFirst().source());
     mirrors.getPeerHistories(leader).observeHistory(sourceShard, sourceHistory);
 
-    // A deletion whose flush has ended may still wait for a writable leader, in the same queue.
-    Waiter resumeDeletions = Waiter.of(evaluator.deferDeletions(deferredTargets), () -> {});
-    mirrors
-        .getInboundFlush(leader)
-        .awaitSource(sourceShard, () -> leader.awaitWritable(resumeDeletions));
-
-    // The commit proves that the deletes are saved, and that this replica still leads.
+    deferrals.addDeferral(sourceShard, deferredLists);
+    // The commit saves the deletes and the deferral, and proves that this replica still leads.
     evaluator.openEntry();
     LeaderCalls.awaitCommit(leader, caller, () -> caller.reply().writeRaw(states.toByteArray()));
   }
@@ -221,7 +231,7 @@ final class EdgeRewrites {
 
   /**
    * Returns those {@code halves} whose edge a running deletion may select in {@code direction}.
-   * Defers new deletions of their vertices, which could otherwise overlap indefinitely, unless the
+   * Defers new deletions of their lists, which could otherwise overlap indefinitely, unless the
    * running one waits for a blocked shard.
    */
   private static Set<EdgeHalf> drainDeletions(
@@ -234,7 +244,7 @@ final class EdgeRewrites {
                     half -> direction == EdgeDirection.OUT ? half.source() : half.target()));
     Set<String> suspendedKeys = deletions.getSuspendedKeys(leader);
     Set<EdgeHalf> halvesBeingDeleted = new HashSet<>();
-    List<Slice> deferredVertices = new ArrayList<>();
+    Set<EdgeListId> deferredLists = new LinkedHashSet<>();
     for (var entry : evaluator.listSystemValues(Deletion.KEY_PREFIX).entrySet()) {
       Deletion deletion = Deletion.decode(entry.getValue().bytes());
       List<EdgeHalf> selectedHalves =
@@ -242,12 +252,14 @@ final class EdgeRewrites {
               .filter(half -> deletion.selectsList(direction, half.label()))
               .toList();
       halvesBeingDeleted.addAll(selectedHalves);
-      if (!selectedHalves.isEmpty() && !suspendedKeys.contains(entry.getKey())) {
-        deferredVertices.add(deletion.getVertex());
+      if (!suspendedKeys.contains(entry.getKey())) {
+        selectedHalves.forEach(
+            half ->
+                deferredLists.add(new EdgeListId(deletion.getVertex(), direction, half.label())));
       }
     }
-    if (!deferredVertices.isEmpty()) {
-      leader.getLoop().schedule(DEFERRAL_NS, evaluator.deferDeletions(deferredVertices));
+    if (!deferredLists.isEmpty()) {
+      leader.getLoop().schedule(DEFERRAL_NS, evaluator.deferDeletions(List.copyOf(deferredLists)));
     }
     return halvesBeingDeleted;
   }

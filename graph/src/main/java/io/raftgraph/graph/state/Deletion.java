@@ -9,9 +9,11 @@ import io.raftgraph.protocol.v1.Change.Cause;
 import io.raftgraph.protocol.v1.DeleteEdges;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HexFormat;
-import java.util.function.IntToLongFunction;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,8 @@ public final class Deletion {
   /** Marks a source shard that did not answer at the start of an erasure. */
   static final long UNKNOWN_VERSION = Long.MAX_VALUE;
 
+  private record Bound(int sourceShard, long lastVersion) {}
+
   private final DeleteEdges selector;
   private final boolean includesVertex;
 
@@ -36,15 +40,20 @@ public final class Deletion {
 
   private final @Nullable RequestKey versionKey;
 
+  /** Further bounds, from histories that are concurrent to those of {@link #lastVersions}. */
+  private final List<Bound> concurrentBounds;
+
   private Deletion(
       DeleteEdges selector,
       boolean includesVertex,
       long[] lastVersions,
-      @Nullable RequestKey versionKey) {
+      @Nullable RequestKey versionKey,
+      List<Bound> concurrentBounds) {
     this.selector = selector;
     this.includesVertex = includesVertex;
     this.lastVersions = lastVersions;
     this.versionKey = versionKey;
+    this.concurrentBounds = concurrentBounds;
   }
 
   /** Returns the prefix of the system value keys of the deletions that {@code request} started. */
@@ -59,11 +68,12 @@ public final class Deletion {
     boolean includesVertex = input.readBoolean();
     long[] lastVersions = new long[input.readVarint32()];
     Arrays.setAll(lastVersions, _ -> input.readVarint());
-    return new Deletion(
-        selector,
-        includesVertex,
-        lastVersions,
-        input.hasRemaining() ? RequestKey.decode(input) : null);
+    RequestKey versionKey = input.hasRemaining() ? RequestKey.decode(input) : null;
+    List<Bound> concurrentBounds = new ArrayList<>();
+    while (input.hasRemaining()) {
+      concurrentBounds.add(new Bound(input.readVarint32(), input.readVarint()));
+    }
+    return new Deletion(selector, includesVertex, lastVersions, versionKey, concurrentBounds);
   }
 
   public DeleteEdges getSelector() {
@@ -76,6 +86,12 @@ public final class Deletion {
 
   /** Returns whether an edge from {@code sourceShard} had {@code version} at the start. */
   public boolean includesVersion(int sourceShard, long version) {
+    for (Bound bound : concurrentBounds) {
+      if (bound.sourceShard == sourceShard
+          && OverrideState.isVersionWithinBound(version, bound.lastVersion)) {
+        return true;
+      }
+    }
     return OverrideState.isVersionWithinBound(version, lastVersions[sourceShard]);
   }
 
@@ -97,11 +113,25 @@ public final class Deletion {
     return includesVertex ? Cause.CASCADE : Cause.WRITE;
   }
 
-  /** Returns the encoding with {@code getBound} applied to each unflushed shard. */
-  byte[] encodeWithBounds(IntToLongFunction getBound) {
+  /**
+   * Returns the encoding with the bounds that {@code evaluator} has for each unflushed shard that
+   * is not in {@code stillUnflushedShards}.
+   */
+  byte[] encodeWithBounds(Evaluator evaluator, BitSet stillUnflushedShards) {
     long[] versions = lastVersions.clone();
-    getUnflushedShards().forEach(shard -> versions[shard] = getBound.applyAsLong(shard));
-    return appendVersionKey(encode(selector, includesVertex, versions), requireNonNull(versionKey));
+    List<Bound> bounds = new ArrayList<>(concurrentBounds);
+    for (int shard : getUnflushedShards().toArray()) {
+      if (!stillUnflushedShards.get(shard)) {
+        versions[shard] = evaluator.getReceivedVersion(shard);
+        evaluator
+            .listConcurrentVersions(shard)
+            .forEach(version -> bounds.add(new Bound(shard, version)));
+      }
+    }
+    WireWriter output = new WireWriter().writeRaw(encode(selector, includesVertex, versions));
+    requireNonNull(versionKey).encode(output);
+    bounds.forEach(bound -> output.writeVarint(bound.sourceShard).writeVarint(bound.lastVersion));
+    return output.toByteArray();
   }
 
   boolean includesVertex() {

@@ -9,6 +9,7 @@ import io.raftgraph.graph.outcome.RequestIdentity;
 import io.raftgraph.graph.outcome.RequestKey;
 import io.raftgraph.graph.store.EdgeDirection;
 import io.raftgraph.graph.store.Slice;
+import io.raftgraph.protocol.Limits;
 import io.raftgraph.protocol.v1.Change.Cause;
 import io.raftgraph.protocol.v1.DeleteEdges;
 import io.raftgraph.protocol.v1.Mutation;
@@ -29,6 +30,9 @@ final class DeletionEvaluator {
   /** A request with more in halves than this is assumed to have one from an unrepaired shard. */
   private static final int MAX_CHECKED_HALVES = 1 << 16;
 
+  /** The same for the bytes that {@link #needsRepair} reads, in up to two scans per mutation. */
+  private static final long MAX_CHECKED_BYTES = 2L * Limits.MAX_READ_BYTES_PER_SHARD;
+
   private final ShardState state;
   private final Evaluator evaluator;
   private final PendingGraph graph;
@@ -39,11 +43,12 @@ final class DeletionEvaluator {
   /** The running deletions with {@code erase}, by vertex and key. */
   private final Map<Slice, Map<String, Deletion>> erasures = new HashMap<>();
 
-  /** The number of running repairs of in edges, by vertex. */
-  private final Map<Slice, Integer> repairCounts = new HashMap<>();
+  /** The number of repairs that defer deletions, by vertex and list. */
+  private final Map<Slice, Map<EdgeListId, Integer>> deferralCounts = new HashMap<>();
 
   private FlushResult flush = new FlushResult(new BitSet(), new BitSet(), new BitSet());
   private int checkedHalfCount;
+  private long checkedBytes;
   private int stagedBytes;
   private long runningBytes;
 
@@ -60,15 +65,39 @@ final class DeletionEvaluator {
   void setFlushResult(FlushResult result) {
     flush = result;
     checkedHalfCount = 0;
+    checkedBytes = 0;
   }
 
   /** See {@link Evaluator#deferDeletions}. */
-  Runnable deferDeletions(List<Slice> vertices) {
-    vertices.forEach(vertex -> repairCounts.merge(vertex, 1, Integer::sum));
-    return () ->
-        vertices.forEach(
-            vertex ->
-                repairCounts.computeIfPresent(vertex, (_, count) -> count == 1 ? null : count - 1));
+  Runnable deferDeletions(List<EdgeListId> lists) {
+    lists.forEach(list -> addDeferralCount(list, 1));
+    return () -> lists.forEach(list -> addDeferralCount(list, -1));
+  }
+
+  private void addDeferralCount(EdgeListId list, int delta) {
+    Map<EdgeListId, Integer> counts =
+        deferralCounts.computeIfAbsent(list.vertex(), _ -> new HashMap<>());
+    if (counts.merge(list, delta, Integer::sum) == 0) {
+      counts.remove(list);
+    }
+    if (counts.isEmpty()) {
+      deferralCounts.remove(list.vertex());
+    }
+  }
+
+  /** Rejects a {@code delete_vertex} or {@code delete_edges} that selects a deferred list. */
+  void checkNotDeferred(MutationView mutation) {
+    Map<EdgeListId, Integer> counts = deferralCounts.get(mutation.vertex);
+    if (counts == null) {
+      return;
+    }
+    DeleteEdges selector = mutation.parseSelector();
+    Set<String> labels = new HashSet<>(selector.getLabelsList());
+    for (EdgeListId list : counts.keySet()) {
+      if (SelectedEdgeCursor.selectsList(selector, labels, list.direction(), list.label())) {
+        throw new RejectedException(Rejection.DELETION_IN_PROGRESS);
+      }
+    }
   }
 
   /** Returns whether a running erasure covers {@code edge}, whose source is in this shard. */
@@ -104,9 +133,7 @@ final class DeletionEvaluator {
    * Stages the deletion for {@code mutation} if it matches any edge, and returns whether it does.
    */
   boolean stage(MutationView mutation) {
-    if (repairCounts.containsKey(mutation.vertex)) {
-      throw new RejectedException(Rejection.DELETION_IN_PROGRESS);
-    }
+    checkNotDeferred(mutation);
     boolean includesVertex = mutation.kind == Mutation.KindCase.DELETE_VERTEX;
     DeleteEdges selector = mutation.parseSelector();
     if (needsRepair(selector)) {
@@ -147,12 +174,20 @@ final class DeletionEvaluator {
   }
 
   private boolean hasInHalfFrom(DeleteEdges selector, BitSet sourceShards) {
-    return !sourceShards.isEmpty()
-        && graph.hasEdges(
+    if (sourceShards.isEmpty()) {
+      return false;
+    }
+    long startReadBytes = graph.readBytes;
+    boolean hasInHalf =
+        graph.hasEdges(
             selector.toBuilder().setDirection(DeleteEdges.Direction.IN).build(),
             source ->
                 ++checkedHalfCount > MAX_CHECKED_HALVES
                     || sourceShards.get(state.getShardOf(source)));
+    // READS_TOO_LARGE is a logged outcome, so it must not depend on a transient repair.
+    checkedBytes += graph.readBytes - startReadBytes;
+    graph.readBytes = startReadBytes;
+    return hasInHalf || checkedBytes > MAX_CHECKED_BYTES;
   }
 
   boolean isStaged(Slice vertex) {
@@ -198,12 +233,7 @@ final class DeletionEvaluator {
       return;
     }
     byte[] bounded =
-        Deletion.decode(value.bytes())
-            .encodeWithBounds(
-                shard ->
-                    stillUnflushedShards.get(shard)
-                        ? Deletion.UNKNOWN_VERSION
-                        : evaluator.getReceivedVersion(shard));
+        Deletion.decode(value.bytes()).encodeWithBounds(evaluator, stillUnflushedShards);
     if (!Arrays.equals(bounded, value.bytes())) {
       evaluator.setSystemValue(key, bounded);
       runningBytes -= value.bytes().length;

@@ -312,9 +312,9 @@ public final class Evaluator {
     return graph.findVertex(vertex) != null;
   }
 
-  /** Makes new deletions of {@code vertices} or their edges retry until the result is run. */
-  public Runnable deferDeletions(List<Slice> vertices) {
-    return deletions.deferDeletions(vertices);
+  /** Makes new deletions that select any of {@code lists} retry until the result is run. */
+  public Runnable deferDeletions(List<EdgeListId> lists) {
+    return deletions.deferDeletions(lists);
   }
 
   /** Logs that {@code peerShard} saved the mirrors through {@code version} by {@code peerIndex}. */
@@ -381,6 +381,11 @@ public final class Evaluator {
 
   long getReceivedVersion(int sourceShard) {
     return mirrors.getReceivedVersion(sourceShard);
+  }
+
+  /** See {@link ReceivedMirrors#listConcurrentVersions}. */
+  List<Long> listConcurrentVersions(int sourceShard) {
+    return mirrors.listConcurrentVersions(sourceShard);
   }
 
   void onEntryApplied(int payloadLength) {

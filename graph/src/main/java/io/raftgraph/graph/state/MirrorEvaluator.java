@@ -12,6 +12,7 @@ import io.raftgraph.protocol.v1.Change.Operation;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.wire.WireReader;
 import java.util.Arrays;
+import java.util.List;
 
 /** Turns the mirrors that other shards send into changes of in halves, each once and in order. */
 final class MirrorEvaluator {
@@ -34,6 +35,10 @@ final class MirrorEvaluator {
 
   long getReceivedVersion(int sourceShard) {
     return receivedBySource[sourceShard].getLastVersion();
+  }
+
+  List<Long> listConcurrentVersions(int sourceShard) {
+    return receivedBySource[sourceShard].listConcurrentVersions();
   }
 
   long getSenderEpoch(int sourceShard) {

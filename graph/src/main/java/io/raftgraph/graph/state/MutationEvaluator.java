@@ -111,6 +111,8 @@ final class MutationEvaluator {
         checkCondition(
             delete, deletions.isStaged(delete.vertex) ? null : graph.findVertex(delete.vertex));
     if (vertex == null) {
+      // The mirror of a rewrite would create the vertex.
+      deletions.checkNotDeferred(delete);
       results.addResult(Outcome.UNCHANGED, 0);
     } else if (deletions.stage(delete)) {
       results.addResult(Outcome.DELETED, 0);

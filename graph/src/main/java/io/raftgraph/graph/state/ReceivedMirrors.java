@@ -2,6 +2,7 @@ package io.raftgraph.graph.state;
 
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
+import java.util.List;
 import java.util.NavigableMap;
 
 /**
@@ -52,6 +53,19 @@ final class ReceivedMirrors {
 
   long getLastVersion() {
     return lastVersion;
+  }
+
+  /**
+   * Returns the last version of each earlier term whose history is concurrent to that of {@link
+   * #getLastVersion}.
+   */
+  List<Long> listConcurrentVersions() {
+    return MirrorTerms.decodePairs(earlierTerms).values().stream()
+        .filter(
+            version ->
+                !OverrideState.isVersionWithinBound(version, lastVersion)
+                    && !OverrideState.isVersionWithinBound(lastVersion, version))
+        .toList();
   }
 
   /**

@@ -80,6 +80,15 @@ final class BlockedRepairTest {
   @Test
   @ExpectedFailure(
       "a time window selects by the timestamp of a lost write while its source is down")
+  void timeWindowSelectsTheSurvivingTimestampOfASourceThatFailsBeforeTheRepair() {
+    putEdge(source, target, 1);
+    putEdgeWithoutSurvivor();
+    cluster.forceLeader(SURVIVOR_ID, 0);
+
+    checkDeleteAcrossOutage(createDelete(createSelector(target, Direction.IN).setToMs(2)));
+  }
+
+  @Test
   void timeWindowSelectsTheSurvivingTimestampOfAnUnavailableSource() {
     isolateSourceLeaderAfterRewrite();
 
@@ -87,7 +96,6 @@ final class BlockedRepairTest {
   }
 
   @Test
-  @ExpectedFailure("deletes of a vertex wait for the source of an interrupted rewrite")
   void interruptedRewriteAdmitsDeletesThatDoNotNeedItsSource() {
     pinTargetLeader();
     isolateSourceLeaderAfterRewrite();
@@ -112,6 +120,42 @@ final class BlockedRepairTest {
   @Test
   void erasureIncludesAnEdgeWhoseRewriteIsInterrupted() {
     isolateSourceLeaderAfterRewrite();
+
+    checkDeleteAcrossOutage(Mutations.withErasure(Mutations.deleteVertex(target)));
+  }
+
+  /** The override loses the delete of the out half, so the target has no in half. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void interruptedRewriteDoesNotRecreateAnErasedVertex(int targetRestartCount) {
+    pinTargetLeader();
+    putEdge(source, target, 1);
+    writeWithoutSurvivor(
+        () -> assertWriteSucceeds(Mutations.deleteEdge(source, "paid", target, "")));
+    overrideAndInterruptRewrite(() -> {});
+    for (int count = 0; count < targetRestartCount; count++) {
+      cluster.crashNode(cluster.findLeader(intactShard).orElseThrow(), Duration.ofSeconds(1));
+      cluster.runFor(PHASE_DURATION);
+    }
+
+    checkDeleteAcrossOutage(Mutations.withErasure(Mutations.deleteVertex(target)));
+
+    assertThat(getState(intactShard).getGraph().getVertexCount()).isZero();
+    assertThat(getState(intactShard).hasSystemValues("rewrite-deferral/")).isFalse();
+  }
+
+  /** The survivor acknowledges a put of the edge as unchanged, so the repair restores it. */
+  @Test
+  void erasureOfAnAbsentVertexWaitsForAnInterruptedRewrite() {
+    pinTargetLeader();
+    putEdge(source, target, 1);
+    writeWithoutSurvivor(() -> assertWriteSucceeds(Mutations.deleteVertex(target)));
+    overrideAndInterruptRewrite(
+        () ->
+            cluster.call(
+                SURVIVOR_ID,
+                Mutations.createRequest(Mutations.putEdge(source, "paid", target, "", Map.of())),
+                WriteResponse.parser()));
 
     checkDeleteAcrossOutage(Mutations.withErasure(Mutations.deleteVertex(target)));
   }
@@ -152,7 +196,7 @@ final class BlockedRepairTest {
   }
 
   private void pinTargetLeader() {
-    // The survivor would otherwise take over this leadership, which ends any deferral.
+    // The survivor would otherwise take over this leadership.
     MembershipChange.Builder change = MembershipChange.newBuilder();
     change.getPreferLeaderBuilder().setShard(intactShard).setNode(clientNodeId);
     cluster.call(clientNodeId, change.build(), ClusterMap.parser());
@@ -176,9 +220,14 @@ final class BlockedRepairTest {
   private void isolateSourceLeaderAfterRewrite() {
     putEdge(source, target, 1);
     putEdgeWithoutSurvivor();
+    overrideAndInterruptRewrite(() -> {});
+  }
+
+  private void overrideAndInterruptRewrite(Runnable writeOnSurvivor) {
     long sourceSequence = cluster.getReplica(SURVIVOR_ID, 0).getState().getNextSequence();
     long targetSequence = getState(intactShard).getNextSequence();
     cluster.forceLeader(SURVIVOR_ID, 0);
+    writeOnSurvivor.run();
     cluster.healNetwork();
     Network network = cluster.cluster.network;
     network.observer =
@@ -210,10 +259,14 @@ final class BlockedRepairTest {
   }
 
   private void putEdgeWithoutSurvivor() {
+    writeWithoutSurvivor(() -> putEdge(source, target, 2));
+  }
+
+  private void writeWithoutSurvivor(Runnable write) {
     cluster.runFor(PHASE_DURATION);
     cluster.isolateNode(SURVIVOR_ID);
     cluster.runFor(PHASE_DURATION);
-    putEdge(source, target, 2);
+    write.run();
     cluster.crashNode(lostNodeId, Duration.ofHours(1));
     cluster.runFor(PHASE_DURATION);
   }

@@ -433,6 +433,40 @@ final class DeletionOverrideTest {
         DeleteEdges.newBuilder().setVertex(SOURCE).setFromMs(cluster.getTrueTimeMs()));
   }
 
+  /** The deletes have the direction and label of an edge that lacks its in half. */
+  @Test
+  void overlappingDeletesOfInEdgesDoNotStarveTheRepair() {
+    putEdge(1, 1);
+    isolateSurvivor();
+    writeMutation(1, Mutations.deleteEdge(SOURCE, "paid", TARGET, ""));
+    ShardState source = cluster.getReplica(SURVIVOR_ID, SOURCE_SHARD).getState();
+    long initialSequence = source.getNextSequence();
+    VertexId neighbor = findVertex("account", 2);
+    DeleteEdges.Builder selector =
+        DeleteEdges.newBuilder().setVertex(TARGET).setDirection(DeleteEdges.Direction.IN);
+    cluster.forceLeader(SURVIVOR_ID, SOURCE_SHARD);
+    IntStream.rangeClosed(1, BlockingCluster.NODE_COUNT)
+        .forEach(nodeId -> cluster.setNetworkDelay(nodeId, Duration.ofMillis(20)));
+
+    for (int index = 0; index < 200 && source.getNextSequence() == initialSequence; index++) {
+      if (index == 30) {
+        assertThat(getState(TARGET_SHARD).hasSystemValues(Deletion.KEY_PREFIX)).isTrue();
+        cluster.healNetwork();
+      }
+      WriteRequest.Builder puts = WriteRequest.newBuilder();
+      for (int key = 300 * index; key < 300 * (index + 1); key++) {
+        puts.addMutations(Mutations.putEdge(neighbor, "paid", TARGET, "p" + key, Map.of()));
+      }
+      var _ = cluster.send(1, puts.build());
+      var _ =
+          cluster.send(
+              1, Mutations.createRequest(Mutation.newBuilder().setDeleteEdges(selector).build()));
+      cluster.runFor(Duration.ofMillis(100));
+    }
+
+    assertThat(source.getNextSequence()).as("after the rewrite").isGreaterThan(initialSequence);
+  }
+
   private void checkRepairDuringDeletes(VertexId vertex) {
     DeleteEdges.Builder selector =
         DeleteEdges.newBuilder()
