@@ -232,9 +232,10 @@ public final class RaftGraphClient implements AutoCloseable {
 
   /**
    * Calls any unary RPC once, on the first responsive node. If the connection fails during the
-   * call, the error is {@code OUTCOME_UNKNOWN}, or {@code UNAVAILABLE} for a safe {@code method}.
-   * Only a call that a node refuses to run after its own pause is sent again. The future completes
-   * on the I/O thread.
+   * call, the error is {@code OUTCOME_UNKNOWN}, or {@code UNAVAILABLE} for a safe {@code method}. A
+   * call is sent again only if a node refuses to run it after its own pause, or if it is safe and
+   * gets {@code NO_QUORUM}; all later attempts then prefer other nodes. The future completes on the
+   * I/O thread.
    */
   public <Q, R> CompletableFuture<R> callAsync(
       MethodDescriptor<Q, R> method, Q request, Duration timeout) {
@@ -242,11 +243,14 @@ public final class RaftGraphClient implements AutoCloseable {
     return sendAttempt(method, request, timeout)
         .exceptionallyCompose(
             failure -> {
-              Duration remaining =
-                  timeout.minusNanos(System.nanoTime() - startNs).minusMillis(STALL_RETRY_DELAY_MS);
+              Duration elapsed = Duration.ofNanos(System.nanoTime() - startNs);
+              Duration remaining = timeout.minus(elapsed).minusMillis(STALL_RETRY_DELAY_MS);
+              // A shorter attempt would time out, and hide the cause.
+              boolean hasTimeForFailover = remaining.compareTo(elapsed.multipliedBy(2)) > 0;
               if (remaining.toMillis() < STALL_RETRY_DELAY_MS
                   || !(failure.getCause() instanceof RaftGraphException error)
-                  || !error.getDetail().equals(Errors.STALL_REFUSAL)) {
+                  || !(error.getDetail().equals(Errors.STALL_REFUSAL)
+                      || (hasTimeForFailover && needsFailover(method, error.getDetail())))) {
                 return CompletableFuture.failedFuture(failure);
               }
               return CompletableFuture.completedFuture(remaining)
@@ -274,9 +278,17 @@ public final class RaftGraphClient implements AutoCloseable {
                         timeout.toMillis())
                     .exceptionally(
                         failure -> {
-                          throw new RaftGraphException(
-                              UnaryCalls.convertFailure(failure, address, transportCode));
+                          ErrorDetail error =
+                              UnaryCalls.convertFailure(failure, address, transportCode);
+                          if (needsFailover(method, error)) {
+                            loop.execute(() -> tracker.markIsolated(address));
+                          }
+                          throw new RaftGraphException(error);
                         }));
+  }
+
+  private static boolean needsFailover(MethodDescriptor<?, ?> method, ErrorDetail error) {
+    return method.isSafe() && error.getCode() == ErrorCode.NO_QUORUM;
   }
 
   /** Lets the node refuse a command that the network delivers after its {@code timeout}. */

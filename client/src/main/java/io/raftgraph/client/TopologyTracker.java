@@ -37,6 +37,10 @@ final class TopologyTracker {
   private final ClusterClock clock;
   private final List<String> seedAddresses;
   private final long timeoutMs;
+
+  /** The addresses of nodes that reached no leader, in the order of their last failures. */
+  private final Set<String> isolatedAddresses = new LinkedHashSet<>();
+
   private volatile Topology topology = new Topology(RoutingResponse.getDefaultInstance());
   private long updateTimeMs;
   private long nextReconnectMs = Long.MIN_VALUE;
@@ -78,7 +82,17 @@ final class TopologyTracker {
   /** Returns the address of a node that has just answered, preferring the seed addresses. */
   CompletableFuture<String> findResponsiveAddress() {
     reconnectFailedChannels();
-    return new Search(listAddresses()).askNextNode();
+    List<String> addresses = listAddresses();
+    isolatedAddresses.retainAll(addresses);
+    addresses.removeAll(isolatedAddresses);
+    addresses.addAll(isolatedAddresses);
+    return new Search(addresses).askNextNode();
+  }
+
+  /** Makes {@link #findResponsiveAddress} ask {@code address} last. */
+  void markIsolated(String address) {
+    isolatedAddresses.remove(address);
+    isolatedAddresses.add(address);
   }
 
   /**

@@ -61,7 +61,7 @@ public final class BackupCommand implements Callable<Integer> {
     Map<String, Long> ttlMsByLabel = new TreeMap<>();
     client
         .call(
-            MaintenanceServiceGrpc.getListEdgeTtlsMethod(),
+            MaintenanceServiceGrpc.getListEdgeTtlsMethod().toBuilder().setSafe(true).build(),
             ListEdgeTtlsRequest.getDefaultInstance())
         .getTtlsList()
         .forEach(ttl -> ttlMsByLabel.put(ttl.getLabel(), ttl.getTtlMs()));

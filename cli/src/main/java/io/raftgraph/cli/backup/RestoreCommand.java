@@ -86,7 +86,7 @@ public final class RestoreCommand implements Callable<Integer> {
 
   private static RestoreState readState(RaftGraphClient client) {
     return client.call(
-        MaintenanceServiceGrpc.getGetRestoreStateMethod(),
+        MaintenanceServiceGrpc.getGetRestoreStateMethod().toBuilder().setSafe(true).build(),
         GetRestoreStateRequest.getDefaultInstance());
   }
 

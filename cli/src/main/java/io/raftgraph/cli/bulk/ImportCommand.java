@@ -140,7 +140,9 @@ public final class ImportCommand implements Callable<Integer> {
                 ? List.of()
                 : client
                     .call(
-                        MaintenanceServiceGrpc.getListEdgeTtlsMethod(),
+                        MaintenanceServiceGrpc.getListEdgeTtlsMethod().toBuilder()
+                            .setSafe(true)
+                            .build(),
                         ListEdgeTtlsRequest.getDefaultInstance())
                     .getTtlsList());
     try (ImportAnalysis analysis = new ImportAnalysis(mapping, graph);

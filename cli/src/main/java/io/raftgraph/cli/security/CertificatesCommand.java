@@ -79,6 +79,11 @@ public final class CertificatesCommand implements Callable<Integer> {
     if (!Files.exists(authorityFile, LinkOption.NOFOLLOW_LINKS)
         && !Files.exists(
             authority.getKeyFile(CertificateAuthority.AUTHORITY_NAME), LinkOption.NOFOLLOW_LINKS)) {
+      if (Files.exists(directory.resolve(ROOT_TOKEN_FILE))) {
+        throw new CommandException(
+            directory
+                + " has a root.token, but not ca.pem and ca.key; restore those, or create a new authority in an empty directory");
+      }
       PrivateFiles.replaceFile(
           directory.resolve(ROOT_TOKEN_FILE),
           (AccessTokens.generateToken() + "\n").getBytes(UTF_8));

@@ -55,6 +55,14 @@ class CertificatesCommandTest {
   }
 
   @Test
+  void renewalWithoutTheAuthorityKeepsTheRootToken() throws IOException {
+    Path file = Files.writeString(directory.resolve("root.token"), "previous");
+
+    assertThat(issueCertificates("--renew")).isEqualTo(1);
+    assertThat(file).hasContent("previous");
+  }
+
+  @Test
   void linksOfCertificateAndKeyToOneFileAreRefused() throws IOException {
     Path target = Files.writeString(directory.resolve("combined"), "previous");
     Files.createSymbolicLink(directory.resolve("db1.pem"), target);

@@ -130,20 +130,29 @@ final class GroupProgress {
   }
 
   /**
-   * A member that still acknowledges may be handling its overdue shards one after another, so it
-   * gets one timeout for each of them.
+   * A member that still acknowledges may be handling its shards one after another, so it gets one
+   * timeout for each that is overdue or has a backlog.
    */
   private boolean isStalled(String member, long nowNs) {
     List<Integer> shards = listOverdueShards(member, nowNs);
     Long acknowledgementNs = acknowledgementTimesNs.get(member);
     long memberTimeoutNs = shards.stream().mapToLong(this::getTimeoutNs).max().orElse(0);
+    long busyShardCount =
+        description.getShardsList().stream()
+            .filter(
+                shard ->
+                    shards.contains(shard.getShard())
+                        || (shard.getOwner().equals(member)
+                            && waitsByShard.containsKey(shard.getShard())
+                            && !hasNoBacklog(shard)))
+            .count();
     return shards.stream()
         .map(waitsByShard::get)
         .anyMatch(
             wait ->
                 acknowledgementNs == null
                     || nowNs - acknowledgementNs >= memberTimeoutNs
-                    || (nowNs - wait.startNs()) / shards.size() >= memberTimeoutNs);
+                    || (nowNs - wait.startNs()) / busyShardCount >= memberTimeoutNs);
   }
 
   private List<Integer> listOverdueShards(String member, long nowNs) {

@@ -107,6 +107,18 @@ class GroupProgressTest {
   }
 
   @Test
+  void backlogOfAnotherShardAddsOneTimeout() {
+    group.getShardsBuilder(1).setLagMs(TimeUnit.HOURS.toMillis(1));
+    for (int step = 0; step < 3; step++) {
+      sampleAfter(1);
+      List.of(1, 2, 3).forEach(this::acknowledgeShard);
+      assertThat(sampleAfter(TIMEOUT_SECONDS / 2 - 1)).isEmpty();
+    }
+    List.of(1, 2, 3).forEach(this::acknowledgeShard);
+    assertThat(sampleAfter(TIMEOUT_SECONDS / 2)).containsExactly("owner");
+  }
+
+  @Test
   void newOwnerGetsAWholeTimeout() {
     group.getShardsBuilderList().forEach(shard -> shard.setOwner("other").setEpoch(2));
     assertThat(sampleAfter(TIMEOUT_SECONDS)).isEmpty();

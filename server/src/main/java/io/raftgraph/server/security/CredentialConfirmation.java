@@ -6,6 +6,7 @@ import io.raftgraph.engine.metadata.MetadataKeys;
 import io.raftgraph.engine.metadata.MetadataStore;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.MessageType;
+import io.raftgraph.engine.runtime.PeerHealth;
 import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.shard.SystemValueCalls;
 import io.raftgraph.graph.state.SystemValue;
@@ -13,6 +14,7 @@ import io.raftgraph.protocol.v1.Credential;
 import io.raftgraph.protocol.v1.NodeInfo;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -57,6 +59,34 @@ final class CredentialConfirmation {
   /** Returns whether a majority of the nodes has cached {@code credential}. Thread-safe. */
   boolean hasReachedMajority(Credential credential) {
     return !authenticator.isEnabled() || majorityCredentials.contains(credential);
+  }
+
+  /**
+   * Returns whether each node that answers before {@code deadlineNs} has the credentials in {@code
+   * cache}. Runs and completes on {@code callerLoop}, which owns {@code cache}.
+   */
+  static CompletableFuture<Boolean> compareCaches(
+      EngineLoop callerLoop, MetadataStore cache, long deadlineNs) {
+    long expectedDigest = computeDigest(cache.list(MetadataKeys.CREDENTIAL_PREFIX));
+    CompletableFuture<Boolean> allMatch = CompletableFuture.completedFuture(true);
+    for (NodeInfo node : callerLoop.getTopology().getClusterMap().getNodesList()) {
+      if (callerLoop.getNode().getPeerHealth().getState(node.getId()) != PeerHealth.State.DOWN) {
+        CompletableFuture<Boolean> matches = new CompletableFuture<>();
+        callerLoop
+            .getCalls()
+            .callNode(
+                node.getId(),
+                callerLoop.getTopology().getMetadataShard(),
+                GET_DIGEST,
+                deadlineNs,
+                ShardCall.of(
+                    _ -> {},
+                    reply -> matches.complete(reply.readLong() == expectedDigest),
+                    _ -> matches.complete(true)));
+        allMatch = allMatch.thenCombine(matches, Boolean::logicalAnd);
+      }
+    }
+    return allMatch;
   }
 
   private void confirmCredentials() {

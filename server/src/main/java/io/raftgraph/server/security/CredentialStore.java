@@ -31,6 +31,8 @@ public final class CredentialStore {
   private static final String KEY_PREFIX = MetadataKeys.CREDENTIAL_PREFIX;
   private static final long REVOCATION_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
   private static final long REVOCATION_CHECK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long CREATION_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
+  private static final long CREATION_CHECK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final int MAX_CREDENTIAL_COUNT = 10_000;
   private static final List<AccessRole> GRANTABLE_ROLES =
       List.of(
@@ -176,10 +178,31 @@ public final class CredentialStore {
           if (credential.getRevoked()) {
             awaitRevocation(credential, context, loop.getNowNs() + REVOCATION_TIMEOUT_NS);
           } else {
-            context.respond(response);
+            awaitCreation(
+                credential, () -> context.respond(response), loop.getNowNs() + CREATION_TIMEOUT_NS);
           }
         },
         context::fail);
+  }
+
+  /**
+   * Runs {@code respond} once the reachable nodes accept {@code created}, or at {@code deadlineNs}:
+   * an error would lose the only copy of its token.
+   */
+  private void awaitCreation(Credential created, Runnable respond, long deadlineNs) {
+    Runnable retry =
+        () ->
+            loop.schedule(
+                CREATION_CHECK_INTERVAL_NS, () -> awaitCreation(created, respond, deadlineNs));
+    SystemValue cached = metadata.get(KEY_PREFIX + created.getName());
+    if (!authenticator.isEnabled() || loop.getNowNs() - deadlineNs >= 0) {
+      respond.run();
+    } else if (cached == null || !decodeCredential(cached).equals(created)) {
+      retry.run();
+    } else {
+      CredentialConfirmation.compareCaches(loop, metadata, deadlineNs)
+          .thenAccept(allMatch -> (allMatch ? respond : retry).run());
+    }
   }
 
   /** See {@link CredentialConfirmation}. */

@@ -70,6 +70,17 @@ class RevocationIT {
   }
 
   @Test
+  void newTokenIsAcceptedByEveryNodeAtOnce() {
+    try (TestCluster cluster = startCluster(3)) {
+      for (int index = 0; index < 30; index++) {
+        String token = createToken(cluster, "user" + index, AccessRole.ROLE_READ);
+        assertThat(callMethod(cluster, 1 + index % 3, "get", "{}", token))
+            .doesNotContain("UNAUTHENTICATED");
+      }
+    }
+  }
+
+  @Test
   void majorityOfNodesAcceptsTokensWithoutTheMetadataGroup() {
     try (TestCluster cluster = startCluster(5)) {
       List<Integer> members =
@@ -254,11 +265,15 @@ class RevocationIT {
   }
 
   private static String createToken(TestCluster cluster, AccessRole role) {
+    return createToken(cluster, "user", role);
+  }
+
+  private static String createToken(TestCluster cluster, String name, AccessRole role) {
     return cluster
         .getClient()
         .call(
             CredentialServiceGrpc.getCreateCredentialMethod(),
-            CreateCredentialRequest.newBuilder().setName("user").addRoles(role).build())
+            CreateCredentialRequest.newBuilder().setName(name).addRoles(role).build())
         .getToken();
   }
 

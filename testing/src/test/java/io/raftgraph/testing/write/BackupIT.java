@@ -101,6 +101,26 @@ class BackupIT {
   }
 
   @Test
+  void backupAndRestoreLeaveAFirstNodeThatIsCutOff() {
+    String backupOption = "--dir=" + directory.resolve("backup");
+    try (TestCluster source =
+        TestCluster.startWithProxy(
+            directory.resolve("source"), options -> options.setShardCount(1))) {
+      source.getClient().write(Mutations.putVertex(HUB, PROPERTIES));
+      source.getNetwork().isolate(1);
+      source.runCommand("backup", backupOption, "--timeout=60s").requireSuccess();
+    }
+    try (TestCluster target =
+        TestCluster.startWithProxy(
+            directory.resolve("target"), options -> options.setShardCount(1))) {
+      target.getNetwork().isolate(1);
+      target.runCommand("restore", backupOption, "--timeout=60s").requireSuccess();
+      assertThat(Elements.toMap(target.getClient().get(HUB).getPropertiesList()))
+          .isEqualTo(PROPERTIES);
+    }
+  }
+
+  @Test
   void backupSurvivesARestartAfterAWrite() throws Exception {
     Path backupPath = directory.resolve("backup");
     try (TestCluster source =
