@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -103,6 +104,25 @@ final class DerivedKeys implements AutoCloseable {
       long occurrence = storedCountsByGroup.getAndAdd(key.group, 1);
       storedNumbers.getAndAdd(HASHER.hashLongLongToLong(key.group, occurrence), key.rowIndex + 1);
     }
+  }
+
+  /**
+   * Sorts the keys of each group by row index. Call it after the last {@link #addStoredEdge}. The
+   * order of a snapshot depends on timestamps, which an interrupted run may have changed.
+   */
+  void sortPositionalKeys() {
+    storedCountsByGroup.forEachEntry(
+        (group, keyCount) -> {
+          long[] numbers =
+              LongStream.range(0, keyCount)
+                  .map(index -> storedNumbers.getValue(HASHER.hashLongLongToLong(group, index)))
+                  .sorted()
+                  .toArray();
+          for (int index = 0; index < numbers.length; index++) {
+            long hash = HASHER.hashLongLongToLong(group, index);
+            storedNumbers.getAndAdd(hash, numbers[index] - storedNumbers.getValue(hash));
+          }
+        });
   }
 
   /** Returns whether {@code key} is almost certainly derived, rather than an application's id. */

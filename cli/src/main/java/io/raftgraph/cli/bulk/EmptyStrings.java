@@ -55,6 +55,10 @@ final class EmptyStrings implements AutoCloseable {
     return hasEmptyString;
   }
 
+  boolean hasAbsentProperty(List<Property> properties) {
+    return encodeStates(properties).cardinality() < indexesByName.size();
+  }
+
   Comparison compareProperties(long variant, List<Property> storedProperties) {
     long[] words = new long[Math.ceilDiv(2 * indexesByName.size(), Long.SIZE)];
     Arrays.setAll(words, index -> stateWords.getValue(HASHER.hashLongLongToLong(variant, index)));

@@ -56,6 +56,7 @@ final class ImportAnalysis implements Closeable {
           .anyMatch(new PositionalKeyProbe(graph, indexes.keys())::hasStoredRow)) {
         graph.readSnapshot(
             Change.Operation.PUT_OUT_EDGE, row -> indexes.keys().addStoredEdge(row.getEdge()));
+        indexes.keys().sortPositionalKeys();
       }
       try (StoredEdgeMatcher matcher =
           new StoredEdgeMatcher(

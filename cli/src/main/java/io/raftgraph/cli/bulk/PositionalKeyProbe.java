@@ -19,9 +19,6 @@ record PositionalKeyProbe(StoredGraph graph, DerivedKeys keys) {
   /** The server's limit for {@code Step.neighbors}. */
   private static final int MAX_NEIGHBOR_COUNT = 256;
 
-  /** The probe needs no property, but an empty {@code edge_properties} selects all of them. */
-  private static final String UNUSED_PROPERTY_NAME = "~unused";
-
   boolean hasStoredRow(TableSource source) {
     List<PutEdge> edges = source.getSampleWithPositionalKeys();
     // The traversals find rows whose index has changed.
@@ -62,11 +59,7 @@ record PositionalKeyProbe(StoredGraph graph, DerivedKeys keys) {
                     .setFromMs(fromMs)
                     .setNeighbors(VertexIdList.newBuilder().addAllIds(targets))
                     .build())
-        .map(
-            step ->
-                StoredGraph.createPagedEdgeRead(first.getSource(), step).toBuilder()
-                    .addEdgeProperties(UNUSED_PROPERTY_NAME)
-                    .build());
+        .map(step -> StoredGraph.createPagedKeyRead(first.getSource(), step));
   }
 
   private static TraverseRequest createRead(PutEdge edge) {

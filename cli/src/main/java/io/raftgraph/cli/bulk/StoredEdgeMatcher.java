@@ -48,6 +48,7 @@ final class StoredEdgeMatcher implements AutoCloseable {
   private final MappedLongMap storedRowEdgeIds = new MappedLongMap();
 
   private final MappedLongMap visitedSources = new MappedLongMap();
+  private final MappedLongMap visitedConflictSources = new MappedLongMap();
 
   /**
    * A candidate is the id of a stored edge with a derived key that no row has. {@link
@@ -67,6 +68,7 @@ final class StoredEdgeMatcher implements AutoCloseable {
   /** The candidates that have the id of a row, but differ from it in what a key does not hash. */
   private final MappedLongMap conflictingIds = new MappedLongMap();
 
+  private boolean hasAbsentStrings;
   private boolean hasConflicts;
   private boolean hasStableKeys = true;
 
@@ -95,6 +97,9 @@ final class StoredEdgeMatcher implements AutoCloseable {
   void assignStoredKeys() {
     tables.forEach(table -> table.readEdges(rows -> rows.forEach(this::addRow)));
     tables.forEach(table -> table.readEdges(this::readStoredEdges));
+    if (hasAbsentStrings && !needsAllTimestamps()) {
+      tables.forEach(table -> table.readEdges(this::readRetimedEdges));
+    }
     tables.forEach(table -> assignCandidates(table, this::takeByText));
     inexactComparisons.forEach(this::assignInexactMatches);
     if (equalValues != EqualValues.SEPARATE) {
@@ -111,7 +116,8 @@ final class StoredEdgeMatcher implements AutoCloseable {
 
   /**
    * Returns whether the rows get the same edges after some of them are written. A write removes no
-   * property, so an {@link Comparison#EXCHANGED} edge may then equal a later row.
+   * property, so an {@link Comparison#EXCHANGED} edge may then equal a later row. The order of
+   * several changed candidates depends on their timestamps, which a write may change.
    */
   boolean hasStableKeys() {
     return hasStableKeys;
@@ -127,6 +133,7 @@ final class StoredEdgeMatcher implements AutoCloseable {
             variantsByTextAndIndex,
             storedRowEdgeIds,
             visitedSources,
+            visitedConflictSources,
             candidatesByHashAndIndex,
             candidateCountsByHash,
             nextIndexesByHash,
@@ -149,6 +156,7 @@ final class StoredEdgeMatcher implements AutoCloseable {
     if (!variants.contains(variant)) {
       variantsByTextAndIndex.getAndAdd(
           HASHER.hashLongLongToLong(textHash, variants.size()), variant);
+      hasAbsentStrings |= emptyStrings.hasAbsentProperty(edge.getPropertiesList());
       spellings.addRow(variant, edge.getPropertiesList());
       emptyStrings.addRow(variant, edge.getPropertiesList());
     }
@@ -181,17 +189,63 @@ final class StoredEdgeMatcher implements AutoCloseable {
         .streamEdges(
             rows.stream()
                 .map(EdgeRow::edge)
-                .filter(
-                    edge ->
-                        visitedSources.getAndAdd(
-                                hashSource(edge.getSource(), edge.getLabel()).getAsLong(), 1)
-                            == 0)
+                .filter(edge -> markVisited(visitedSources, edge))
                 .map(
                     edge ->
                         StoredGraph.createPagedEdgeRead(
                             edge.getSource(),
                             window.toBuilder().addLabels(edge.getLabel()).build())))
         .forEach(this::addStoredEdge);
+  }
+
+  /**
+   * Reads the edges outside the time range that matter to rows with an absent string. The id of
+   * such a row may belong to the edge of a row with {@code ""}. Only then are all keys of its
+   * source read.
+   */
+  private void readRetimedEdges(List<EdgeRow> rows) {
+    List<PutEdge> edges =
+        rows.stream()
+            .map(EdgeRow::edge)
+            .filter(edge -> emptyStrings.hasAbsentProperty(edge.getPropertiesList()))
+            .toList();
+    readEdgesById(edges.stream());
+    readEdgesById(
+        graph
+            .streamEdges(
+                edges.stream()
+                    .filter(edge -> conflictingIds.getValue(hashId(toEdge(edge))) > 0)
+                    .filter(edge -> markVisited(visitedConflictSources, edge))
+                    .map(
+                        edge ->
+                            StoredGraph.createPagedKeyRead(
+                                edge.getSource(),
+                                Step.newBuilder().addLabels(edge.getLabel()).build())))
+            .filter(edge -> DerivedKeys.isDerivedKey(edge.getKey()))
+            .filter(edge -> !listVariants(hashText(edge)).isEmpty())
+            .map(
+                edge ->
+                    PutEdge.newBuilder()
+                        .setSource(edge.getSource())
+                        .setLabel(edge.getLabel())
+                        .setTarget(edge.getTarget())
+                        .setKey(edge.getKey())
+                        .build()));
+  }
+
+  private void readEdgesById(Stream<PutEdge> edges) {
+    graph
+        .streamEdgesById(edges.filter(edge -> !isIndexed(hashId(toEdge(edge)))))
+        .forEach(this::addStoredEdge);
+  }
+
+  private boolean isIndexed(long id) {
+    return storedRowEdgeIds.getValue(id) != 0 || rowHashesByCandidate.getValue(id) != 0;
+  }
+
+  /** Returns false if {@code sources} already had the source and label of {@code edge}. */
+  private static boolean markVisited(MappedLongMap sources, PutEdge edge) {
+    return sources.getAndAdd(hashSource(edge.getSource(), edge.getLabel()).getAsLong(), 1) == 0;
   }
 
   private void addStoredEdge(Edge edge) {
@@ -292,7 +346,12 @@ final class StoredEdgeMatcher implements AutoCloseable {
   }
 
   private OptionalLong takeByVariant(EdgeRow row, Comparison comparison) {
-    return takeCandidate(hashComparison(hashValuesAndText(toEdge(row.edge())), comparison));
+    long hash = hashComparison(hashValuesAndText(toEdge(row.edge())), comparison);
+    OptionalLong candidate = takeCandidate(hash);
+    if (candidate.isPresent() && candidateCountsByHash.getValue(hash) > 1) {
+      hasStableKeys = false;
+    }
+    return candidate;
   }
 
   /** An edge does not record whether its import dropped what distinguished it from {@code row}. */

@@ -37,6 +37,9 @@ final class StoredGraph {
   private static final int MAX_EDGES_PER_READ = 100;
   private static final int EDGE_PAGE_SIZE = 1000;
 
+  /** Selects no property. An empty {@code edge_properties} selects all of them. */
+  private static final String UNUSED_PROPERTY_NAME = "~unused";
+
   private final RaftGraphClient client;
   private final Duration timeout;
 
@@ -59,6 +62,13 @@ final class StoredGraph {
         .addSteps(step)
         .setResult(TraverseRequest.Result.EDGES)
         .setPageSize(EDGE_PAGE_SIZE)
+        .build();
+  }
+
+  /** Reads all edges of {@code step} without their properties, in pages. */
+  static TraverseRequest createPagedKeyRead(VertexId vertex, Step step) {
+    return createPagedEdgeRead(vertex, step).toBuilder()
+        .addEdgeProperties(UNUSED_PROPERTY_NAME)
         .build();
   }
 
@@ -95,19 +105,40 @@ final class StoredGraph {
 
   /** Returns whether each of {@code edges} is stored, reading as the result is consumed. */
   Stream<Boolean> streamExistence(Stream<PutEdge> edges) {
+    return runConcurrently(edges, this::getEdge).map(GetResponse::getFound);
+  }
+
+  /** Returns the stored edges with the ids of {@code edges}, reading as the result is consumed. */
+  Stream<Edge> streamEdgesById(Stream<PutEdge> edges) {
     return runConcurrently(
-            edges,
-            edge ->
-                client.getAsync(
-                    GetRequest.newBuilder()
-                        .setEdge(
-                            GetRequest.EdgeId.newBuilder()
-                                .setSource(edge.getSource())
-                                .setLabel(edge.getLabel())
-                                .setTarget(edge.getTarget())
-                                .setKey(edge.getKey()))
-                        .build()))
-        .map(GetResponse::getFound);
+            edges, edge -> getEdge(edge).thenApply(response -> toStoredEdge(edge, response)))
+        .flatMap(Optional::stream);
+  }
+
+  private static Optional<Edge> toStoredEdge(PutEdge edge, GetResponse response) {
+    return response.getFound()
+        ? Optional.of(
+            Edge.newBuilder()
+                .setSource(edge.getSource())
+                .setLabel(edge.getLabel())
+                .setTarget(edge.getTarget())
+                .setKey(edge.getKey())
+                .setTimestampMs(response.getTimestampMs())
+                .addAllProperties(response.getPropertiesList())
+                .build())
+        : Optional.empty();
+  }
+
+  private CompletableFuture<GetResponse> getEdge(PutEdge edge) {
+    return client.getAsync(
+        GetRequest.newBuilder()
+            .setEdge(
+                GetRequest.EdgeId.newBuilder()
+                    .setSource(edge.getSource())
+                    .setLabel(edge.getLabel())
+                    .setTarget(edge.getTarget())
+                    .setKey(edge.getKey()))
+            .build());
   }
 
   /** Scans as the result is consumed. */

@@ -66,6 +66,19 @@ class ImportHistoryIT {
   }
 
   @Test
+  void jsonRowWithNullDoesNotReadEarlierEdges() throws IOException {
+    importEdges("nulled", HEADER + formatRows("ann,bob,%d\n", 1000, HISTORY_EDGE_COUNT));
+    long previousCount = getTraversalCount();
+
+    importEdges(
+        "nulled",
+        "{\"from\":\"ann\",\"to\":\"bob\",\"amount\":90000,\"note\":null}\n",
+        "--type=note:string");
+
+    assertThat(getTraversalCount() - previousCount).isBetween(1L, 5L);
+  }
+
+  @Test
   void rowDoesNotReadLaterEdgesToOtherTargets() throws IOException {
     importEdges("paid", HEADER + formatRows("ann,eve,%d\n", 1000, HISTORY_EDGE_COUNT));
     long previousCount = getTraversalCount();

@@ -657,6 +657,50 @@ class StoredDataImportIT {
   }
 
   @Test
+  void rowWithNullDoesNotUpdateTheRetimedEdgeOfAnEmptyString() throws IOException {
+    String row = "{\"from\":\"ann\",\"to\":\"bob\",\"at\":1000,\"note\":null}\n";
+    String[] options = {"--timestamp=at", "--timestamp-unit=ms", "--type=note:string"};
+    for (long emptyTimestampMs : List.of(9000L, 1000L)) {
+      String label = "booked" + emptyTimestampMs;
+      importEdges(label, row.replace("null", "\"\"") + row, options).requireSuccess();
+      for (Edge edge : readEdges(label)) {
+        long timestampMs = edge.getPropertiesCount() == 1 ? emptyTimestampMs : 9000;
+        cluster
+            .getClient()
+            .write(Mutations.putEdge(ANN, label, BOB, edge.getKey(), timestampMs, Map.of()));
+      }
+
+      importEdges(label, row, options).requireSuccess();
+
+      assertThat(readEdges(label))
+          .hasSize(2)
+          .allMatch(
+              edge ->
+                  edge.getTimestampMs()
+                      == (edge.getPropertiesCount() == 1 ? emptyTimestampMs : 1000));
+    }
+  }
+
+  @Test
+  void resumedImportWritesEachOfSeveralEqualCandidates() throws IOException {
+    String row = "{\"from\":\"ann\",\"to\":\"bob\",\"at\":1000,\"version\":null}\n";
+    String[] options = {"--timestamp=at", "--timestamp-unit=ms", "--type=version:string"};
+    importEdges("reordered_ids", row.replace("null", "\"\"").repeat(2) + row.repeat(2), options)
+        .requireSuccess();
+    updateEdges("reordered_ids", 1500, Map.of("flagged", true));
+
+    importWithInterruption(
+        "reordered_ids",
+        false,
+        row + "{\"from\":\"eve\",\"to\":\"bob\",\"at\":2000}\n".repeat(3000) + row,
+        150,
+        options);
+
+    assertThat(readEdges("reordered_ids").stream().map(Edge::getTimestampMs))
+        .containsExactlyInAnyOrder(1000L, 1000L, 1500L, 1500L);
+  }
+
+  @Test
   void separateDoesNotDoubleAnEdgeWhoseEmptyStringWasRemoved() throws IOException {
     importVersions("cleared", "\"\"", "--equal-values=separate").requireSuccess();
     updateEdges("cleared", Collections.singletonMap("version", null));
@@ -807,26 +851,38 @@ class StoredDataImportIT {
   private static void importWithInterruption(
       String label, boolean mustSkipRows, String firstRows, String lastRows) throws IOException {
     String otherRows = "{\"from\":\"eve\",\"to\":\"bob\"}\n".repeat(3000);
-    Path file =
-        Files.writeString(directory.resolve(label + ".jsonl"), firstRows + otherRows + lastRows);
+    importWithInterruption(
+        label, mustSkipRows, firstRows + otherRows + lastRows, 20, "--type=version:string");
+  }
+
+  /** Interrupts an import once the vertex eve has {@code minEdgeCount} edges, and resumes it. */
+  private static void importWithInterruption(
+      String label, boolean mustSkipRows, String content, int minEdgeCount, String... options)
+      throws IOException {
+    Path file = Files.writeString(directory.resolve(label + ".jsonl"), content);
     Function<String, CommandResult> importer =
         option ->
             cluster.runCommand(
-                "import",
-                "--timeout=60s",
-                "--progress-file=" + directory.resolve(label + ".json"),
-                "--label=" + label,
-                "--source=account:from",
-                "--target=account:to",
-                "--type=version:string",
-                "--edges=" + file,
-                option);
+                Stream.concat(
+                        Stream.of(
+                            "import",
+                            "--timeout=60s",
+                            "--progress-file=" + directory.resolve(label + ".json"),
+                            "--label=" + label,
+                            "--source=account:from",
+                            "--target=account:to",
+                            "--edges=" + file,
+                            option),
+                        Stream.of(options))
+                    .toArray(String[]::new));
     CompletableFuture<CommandResult> interrupted =
         CompletableFuture.supplyAsync(
             () -> importer.apply("--rate=20"), Thread::startVirtualThread);
     await()
         .atMost(Duration.ofSeconds(60))
-        .until(() -> readEdges(Elements.createVertexId("account", "eve"), label).size() >= 20);
+        .until(
+            () ->
+                readEdges(Elements.createVertexId("account", "eve"), label).size() >= minEdgeCount);
     if (mustSkipRows) {
       await()
           .atMost(Duration.ofSeconds(60))
