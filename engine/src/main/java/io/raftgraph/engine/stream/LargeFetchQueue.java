@@ -21,6 +21,7 @@ final class LargeFetchQueue {
   private final SequencedSet<Subscription> waitingSubscriptions = new LinkedHashSet<>();
   private final Map<Integer, Integer> fastNodesByShard = new HashMap<>();
   private int freeSlotCount;
+  private boolean prefersSnapshot;
 
   LargeFetchQueue(int loopCount) {
     freeSlotCount = Math.max(1, SLOTS_PER_NODE / loopCount);
@@ -77,10 +78,20 @@ final class LargeFetchQueue {
     List.copyOf(waitingSubscriptions).forEach(Subscription::sendHeartbeatIfDue);
   }
 
+  /**
+   * Alternates between rows and changes, so that many readers of one kind do not delay the other.
+   */
   private void startFetches() {
     while (freeSlotCount > 0 && !waitingSubscriptions.isEmpty()) {
       freeSlotCount--;
-      waitingSubscriptions.removeFirst().fetchLargeBatch();
+      Subscription next =
+          waitingSubscriptions.stream()
+              .filter(subscription -> subscription.isInSnapshot() == prefersSnapshot)
+              .findFirst()
+              .orElse(waitingSubscriptions.getFirst());
+      waitingSubscriptions.remove(next);
+      prefersSnapshot = !next.isInSnapshot();
+      next.fetchLargeBatch();
     }
   }
 }

@@ -178,6 +178,10 @@ public final class Subscription {
     }
   }
 
+  boolean isInSnapshot() {
+    return position != null && position.isInSnapshot();
+  }
+
   /** Repeats a fetch whose reply was too large, with a slot of the {@link LargeFetchQueue}. */
   void fetchLargeBatch() {
     LargeFetchQueue queue = service.getLargeFetchQueue();

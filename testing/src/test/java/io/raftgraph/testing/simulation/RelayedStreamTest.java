@@ -70,6 +70,30 @@ class RelayedStreamTest {
   }
 
   @Test
+  void largeChangeDoesNotWaitForAllReadersOfALargeRow() {
+    try (BlockingCluster cluster = new BlockingCluster(1, 1, Map.of())) {
+      VertexId vertex = BlockingCluster.findVertex("account", 0);
+      cluster.write(List.of(Mutations.putVertex(vertex, Map.of("note", "x".repeat(VALUE_BYTES)))));
+      int relayId = cluster.findLeader(0).orElseThrow() % 3 + 1;
+      RecordingSubscriber liveSubscriber =
+          cluster.subscribe(
+              relayId, SubscribeRequest.newBuilder().setFrom(SubscribeRequest.From.LATEST));
+      // The rows need 10 s.
+      cluster.cluster.network.bulkBytesPerSecond = 10L * VALUE_BYTES;
+      for (int index = 0; index < 100; index++) {
+        cluster.subscribe(
+            relayId, SubscribeRequest.newBuilder().setFrom(SubscribeRequest.From.SNAPSHOT));
+      }
+      cluster.runFor(Duration.ofSeconds(2));
+
+      cluster.write(List.of(Mutations.putVertex(vertex, Map.of("note", "y".repeat(VALUE_BYTES)))));
+      cluster.runFor(Duration.ofSeconds(2));
+
+      assertThat(liveSubscriber.changes.size()).isOne();
+    }
+  }
+
+  @Test
   void largeChangesComeFromAReplicaWithAFastLink() {
     try (ScriptedStreams streams = new ScriptedStreams(4, Map.of())) {
       Machine relay =
