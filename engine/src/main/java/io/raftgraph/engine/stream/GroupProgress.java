@@ -15,8 +15,17 @@ import java.util.stream.Collectors;
  * Compares consecutive descriptions of one consumer group, to find stalled members and growing lag.
  */
 final class GroupProgress {
-  /** A shard that has had unacknowledged work at {@code token} since {@code startNs}. */
-  private record Wait(String owner, long epoch, String token, long startNs) {}
+  /**
+   * A shard that has had unacknowledged work at {@code token} since {@code startNs}.
+   *
+   * @param maxBusyShardCount the most shards of {@code owner} that were overdue or had a backlog at
+   *     once since then
+   */
+  private record Wait(String owner, long epoch, String token, long startNs, int maxBusyShardCount) {
+    Wait withBusyShardCount(int count) {
+      return new Wait(owner, epoch, token, startNs, Math.max(maxBusyShardCount, count));
+    }
+  }
 
   private static final int MAX_DOUBLING_COUNT = 6;
 
@@ -66,12 +75,26 @@ final class GroupProgress {
           || !wait.token().equals(shard.getToken())) {
         waitsByShard.put(
             shard.getShard(),
-            new Wait(shard.getOwner(), shard.getEpoch(), shard.getToken(), nowNs));
+            new Wait(shard.getOwner(), shard.getEpoch(), shard.getToken(), nowNs, 1));
       }
     }
     acknowledgementTimesNs.keySet().retainAll(Set.copyOf(sample.getMembersList()));
     previousLagMs = getLagMs();
     description = sample;
+    updateBusyShardCounts(nowNs);
+  }
+
+  private void updateBusyShardCounts(long nowNs) {
+    Map<String, Integer> countsByOwner = new TreeMap<>();
+    waitsByShard.forEach(
+        (shard, wait) -> {
+          if (nowNs - wait.startNs() >= getTimeoutNs(shard)
+              || !hasNoBacklog(description.getShards(shard))) {
+            countsByOwner.merge(wait.owner(), 1, Integer::sum);
+          }
+        });
+    waitsByShard.replaceAll(
+        (_, wait) -> wait.withBusyShardCount(countsByOwner.getOrDefault(wait.owner(), 0)));
   }
 
   /** Returns the members to remove: those that are stalled, unless no other member would remain. */
@@ -131,28 +154,19 @@ final class GroupProgress {
 
   /**
    * A member that still acknowledges may be handling its shards one after another, so it gets one
-   * timeout for each that is overdue or has a backlog.
+   * timeout for each that was overdue or had a backlog during the wait.
    */
   private boolean isStalled(String member, long nowNs) {
     List<Integer> shards = listOverdueShards(member, nowNs);
     Long acknowledgementNs = acknowledgementTimesNs.get(member);
     long memberTimeoutNs = shards.stream().mapToLong(this::getTimeoutNs).max().orElse(0);
-    long busyShardCount =
-        description.getShardsList().stream()
-            .filter(
-                shard ->
-                    shards.contains(shard.getShard())
-                        || (shard.getOwner().equals(member)
-                            && waitsByShard.containsKey(shard.getShard())
-                            && !hasNoBacklog(shard)))
-            .count();
     return shards.stream()
         .map(waitsByShard::get)
         .anyMatch(
             wait ->
                 acknowledgementNs == null
                     || nowNs - acknowledgementNs >= memberTimeoutNs
-                    || (nowNs - wait.startNs()) / busyShardCount >= memberTimeoutNs);
+                    || (nowNs - wait.startNs()) / wait.maxBusyShardCount() >= memberTimeoutNs);
   }
 
   private List<Integer> listOverdueShards(String member, long nowNs) {

@@ -119,6 +119,19 @@ class GroupProgressTest {
   }
 
   @Test
+  void handoverOfABacklogDoesNotShortenTheTimeoutOfAnotherShard() {
+    List.of(0, 1)
+        .forEach(shard -> group.getShardsBuilder(shard).setLagMs(TimeUnit.HOURS.toMillis(1)));
+    sampleAfter(TIMEOUT_SECONDS - 1);
+    List.of(1, 2, 3).forEach(this::acknowledgeShard);
+    assertThat(sampleAfter(1)).isEmpty();
+
+    group.getShardsBuilder(1).setOwner("other").setEpoch(2);
+
+    assertThat(sampleAfter(1)).isEmpty();
+  }
+
+  @Test
   void newOwnerGetsAWholeTimeout() {
     group.getShardsBuilderList().forEach(shard -> shard.setOwner("other").setEpoch(2));
     assertThat(sampleAfter(TIMEOUT_SECONDS)).isEmpty();
