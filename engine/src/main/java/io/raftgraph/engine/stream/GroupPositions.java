@@ -44,7 +44,17 @@ final class GroupPositions {
    * @param version the version of the system value
    */
   private record StoredPosition(
-      long epoch, SubscribeRequest start, long maxPinVersion, long version) {}
+      long epoch, SubscribeRequest start, long maxPinVersion, Restart restart, long version) {}
+
+  /** The pin of the newest bootstrap that replaced another position within the current epoch. */
+  private record Restart(long pinId, long createdIndex) {
+    static final Restart NONE = new Restart(0, 0);
+
+    /** Returns whether {@code token} may have been issued before the pin was created. */
+    boolean mayFollowToken(ResumeToken token) {
+      return token.index() < createdIndex && PinLease.getPinId(token) != pinId;
+    }
+  }
 
   static final String KEY_PREFIX = "group-position/";
   private static final int FORMAT_VERSION = 2;
@@ -127,12 +137,30 @@ final class GroupPositions {
           case READ, VERIFY_CLAIM, RESET, DELETE -> false;
         };
     SubscribeRequest start = keepsPosition ? stored.start() : argument;
+    Restart restart = epoch == stored.epoch() ? stored.restart() : Restart.NONE;
+    if (command == Command.ACKNOWLEDGE && !keepsPosition) {
+      ResumeToken token = ResumeToken.decode(argument.getToken());
+      String storedToken = stored.start().getToken();
+      long storedPinId =
+          storedToken.isEmpty() ? 0 : PinLease.getPinId(ResumeToken.decode(storedToken));
+      long pinId = PinLease.getPinId(token);
+      SnapshotPin pin =
+          token.isInSnapshot() && pinId != storedPinId ? findPin(replica, pinId) : null;
+      if (pin != null && pin.createdIndex() >= restart.createdIndex()) {
+        restart = new Restart(pinId, pin.createdIndex());
+      } else if (pinId == 0 && storedPinId != 0) {
+        // A late start token of the completed bootstrap must not count as that of a new one.
+        pinVersion = getPinVersion(replica, ResumeToken.decode(storedToken));
+      }
+    }
     byte[] encoded =
         new WireWriter()
             .writeByte(FORMAT_VERSION)
             .writeVarint(epoch)
             .writeMessage(start)
             .writeVarint(epoch == stored.epoch() ? Math.max(stored.maxPinVersion(), pinVersion) : 0)
+            .writeLong(restart.pinId())
+            .writeVarint(restart.createdIndex())
             .toByteArray();
     replica.getEvaluator().setSystemValue(key, command == Command.DELETE ? null : encoded);
     reply.writeMessage(start);
@@ -152,6 +180,15 @@ final class GroupPositions {
     }
     // The start of any snapshot is a safe position, because a consumer discards its state there.
     boolean beginsSnapshot = newToken.isInSnapshot() && SnapshotCursor.decode(newToken).isAtStart();
+    if (beginsSnapshot && pinVersion > stored.maxPinVersion()) {
+      return false;
+    }
+    if (pinVersion == 0
+        && !beginsSnapshot
+        && storedToken.isInSnapshot()
+        && stored.restart().mayFollowToken(newToken)) {
+      return true;
+    }
     if (pinVersion != 0 && pinVersion < stored.maxPinVersion() && !beginsSnapshot) {
       return true;
     }
@@ -170,10 +207,14 @@ final class GroupPositions {
 
   /** Returns {@link SnapshotPin#createdVersion}, or 0 if {@code token} names no existing pin. */
   private static long getPinVersion(Replica replica, ResumeToken token) {
-    long pinId = PinLease.getPinId(token);
+    SnapshotPin pin = findPin(replica, PinLease.getPinId(token));
+    return pin == null ? 0 : pin.createdVersion();
+  }
+
+  private static @Nullable SnapshotPin findPin(Replica replica, long pinId) {
     SystemValue pin =
         pinId == 0 ? null : replica.getEvaluator().getSystemValue(SnapshotPin.createKey(pinId));
-    return pin == null ? 0 : SnapshotPin.decode(pin).createdVersion();
+    return pin == null ? null : SnapshotPin.decode(pin);
   }
 
   /** A bootstrap that starts again has another pin, and replaces the former one at any position. */
@@ -192,7 +233,7 @@ final class GroupPositions {
 
   private static StoredPosition decodePosition(@Nullable SystemValue value) {
     if (value == null) {
-      return new StoredPosition(0, SubscribeRequest.getDefaultInstance(), 0, 0);
+      return new StoredPosition(0, SubscribeRequest.getDefaultInstance(), 0, Restart.NONE, 0);
     }
     WireReader input = new WireReader(value.bytes());
     int version = input.readByte();
@@ -203,6 +244,7 @@ final class GroupPositions {
         input.readVarint(),
         input.readMessage(SubscribeRequest.parser()),
         version == 1 ? 0 : input.readVarint(),
+        version == 1 ? Restart.NONE : new Restart(input.readLong(), input.readVarint()),
         value.version());
   }
 }

@@ -14,9 +14,15 @@ import io.raftgraph.protocol.wire.WireWriter;
  * @param isActive whether its rows are still needed; the floor is held for the lease either way
  * @param createdVersion the first version of its system value, which orders the pins of a shard; 0
  *     until it is stored
+ * @param createdIndex the entry that created it, which follows {@code index} if the view is shared
  */
 record SnapshotPin(
-    long index, long createdMs, long expiryMs, boolean isActive, long createdVersion) {
+    long index,
+    long createdMs,
+    long expiryMs,
+    boolean isActive,
+    long createdVersion,
+    long createdIndex) {
   static final String KEY_PREFIX = "pin/snapshot/";
   private static final int FORMAT_VERSION = 3;
 
@@ -31,6 +37,7 @@ record SnapshotPin(
         .writeLong(createdMs)
         .writeBoolean(isActive)
         .writeVarint(createdVersion)
+        .writeVarint(createdIndex)
         .toByteArray();
   }
 
@@ -41,7 +48,7 @@ record SnapshotPin(
     int version = input.readByte();
     if (version == 1) {
       return new SnapshotPin(
-          index, input.readLong(), input.readLong(), floorExpiryMs != 0, value.version());
+          index, input.readLong(), input.readLong(), floorExpiryMs != 0, value.version(), index);
     }
     if (version != 2 && version != FORMAT_VERSION) {
       throw new MalformedDataException("unsupported snapshot pin format version " + version);
@@ -54,6 +61,7 @@ record SnapshotPin(
         createdMs,
         floorExpiryMs,
         isActive,
-        createdVersion == 0 ? value.version() : createdVersion);
+        createdVersion == 0 ? value.version() : createdVersion,
+        version == 2 ? index : input.readVarint());
   }
 }

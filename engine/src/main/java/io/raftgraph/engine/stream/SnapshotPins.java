@@ -93,19 +93,25 @@ final class SnapshotPins {
             .filter(pin -> (pin.isActive() || isFull) && isRecent(replica, pin))
             .findFirst()
             .orElse(null);
+    long index = replica.getRaft().lastIndex() + 1;
     SnapshotPin pin;
     if (current != null) {
-      pin = new SnapshotPin(current.index(), getCreationTimeMs(), nowMs + leaseMs, true, 0);
+      pin = new SnapshotPin(current.index(), getCreationTimeMs(), nowMs + leaseMs, true, 0, index);
     } else if (recent != null && !mustBeCurrent) {
       // With its own creation time, a chain of bootstraps could hold one index indefinitely.
-      pin = new SnapshotPin(recent.index(), recent.createdMs(), nowMs + leaseMs, true, 0);
+      pin = new SnapshotPin(recent.index(), recent.createdMs(), nowMs + leaseMs, true, 0, index);
     } else {
       evictViewIfFull(replica, pins);
       // The freeze adds a delta layer that every read visits until a checkpoint merges it.
       replica.requestCheckpoint();
       pin =
           new SnapshotPin(
-              replica.getLastEvaluatedIndex(), getCreationTimeMs(), nowMs + leaseMs, true, 0);
+              replica.getLastEvaluatedIndex(),
+              getCreationTimeMs(),
+              nowMs + leaseMs,
+              true,
+              0,
+              index);
     }
     replica.getEvaluator().setSystemValue(key, pin.encode());
   }
@@ -166,7 +172,12 @@ final class SnapshotPins {
           .setSystemValue(
               key,
               new SnapshotPin(
-                      pin.index(), pin.createdMs(), expiryMs, isActive, pin.createdVersion())
+                      pin.index(),
+                      pin.createdMs(),
+                      expiryMs,
+                      isActive,
+                      pin.createdVersion(),
+                      pin.createdIndex())
                   .encode());
     }
   }

@@ -237,7 +237,7 @@ public final class StreamService {
     batchBuffer.writeVarintField(StreamBatch.TYPE_FIELD_NUMBER, type.getNumber());
     batchBuffer.writeDelimitedTag(StreamBatch.TOKEN_FIELD_NUMBER).writeString(token.encode());
     batchBuffer.writeVarintField(StreamBatch.LAST_SEQUENCE_FIELD_NUMBER, token.sequence());
-    if (token.isInSnapshot() || token.catchUpPinId() != 0) {
+    if (type != StreamBatch.Type.END && (token.isInSnapshot() || token.catchUpPinId() != 0)) {
       long leaseMs = loop.getSettings().get(StreamSettings.SNAPSHOT_LEASE).toMillis();
       batchBuffer.writeVarintField(
           StreamBatch.SNAPSHOT_LEASE_MS_FIELD_NUMBER, Math.clamp(leaseMs, 1, Integer.MAX_VALUE));

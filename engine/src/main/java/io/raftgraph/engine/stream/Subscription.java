@@ -63,6 +63,9 @@ public final class Subscription {
    */
   private long logPinId;
 
+  /** The pin that the token of END names, so that {@link GroupPositions} can order it; or 0. */
+  private long endPinId;
+
   private long nextIndex;
   private long heartbeatDeadlineNs;
   private long liveDeadlineNs;
@@ -368,6 +371,8 @@ public final class Subscription {
     lease = isClosed ? null : PinLease.fromToken(loop, start);
     if (lease != null) {
       lease.renewUntilStopped();
+      boolean mayCompleteSnapshot = start.isInSnapshot() || !request.getToken().isEmpty();
+      endPinId = mayCompleteSnapshot && !request.getGroup().isEmpty() ? lease.getPinId() : 0;
     }
     boolean beginsSnapshot =
         request.getToken().isEmpty()
@@ -430,7 +435,8 @@ public final class Subscription {
   }
 
   private Slice encodeBatch(StreamBatch.Type type, Slice items, ResumeToken token) {
+    long pinId = lease == null ? 0 : lease.getPinId();
     return service.encodeBatch(
-        type, items, token.withCatchUpPin(lease == null ? 0 : lease.getPinId()));
+        type, items, token.withCatchUpPin(type == StreamBatch.Type.END ? endPinId : pinId));
   }
 }

@@ -234,8 +234,58 @@ class StreamPinTest {
     assertThat(streams.describeGroup("risk").getShards(0).getToken()).isEqualTo(token);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void newBootstrapReplacesAPositionThatWasWrittenAfterItsPin(boolean reconnects) {
+    writeChanges(5);
+    var claim = createClaim("risk", streams.joinGroup("risk", "member", From.LATEST));
+    String formerToken = streams.readToEnd(claim).getToken();
+    String token = beginSnapshot(claim);
+    if (reconnects) {
+      streams.readToEnd(claim);
+    } else {
+      streams.acknowledgeToken(claim, formerToken);
+    }
+
+    streams.acknowledgeToken(claim, token);
+
+    assertThat(streams.describeGroup("risk").getShards(0).getToken()).isEqualTo(token);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void groupStoresTheTokenAfterANewBootstrapOnASharedView(boolean follows) {
+    writeChanges(5);
+    var claim = createClaim("risk", streams.joinGroup("risk", "member", From.SNAPSHOT));
+    streams.acknowledgeToken(claim, streams.readToEnd(claim).getToken());
+    RecordingSubscriber member =
+        streams.subscribe(
+            streams.findFollower(), claim.clone().setFrom(From.SNAPSHOT).setFollow(follows));
+    streams.runUntil(() -> member.batches.getLast().getSnapshotLeaseMs() == 0);
+    String token = member.getToken();
+    streams.acknowledgeToken(claim, member.batches.getFirst().getToken());
+
+    streams.acknowledgeToken(claim, token);
+
+    assertThat(streams.describeGroup("risk").getShards(0).getToken()).isEqualTo(token);
+  }
+
   @Test
-  @ExpectedFailure("a token without a pin does not show whether it precedes a bootstrap")
+  @ExpectedFailure("a token without a pin does not show which open stream issued it")
+  void lateTokenOfAConcurrentStreamDoesNotReplaceANewBootstrap() {
+    writeChanges(5);
+    var claim = createClaim("risk", streams.joinGroup("risk", "member", From.LATEST));
+    String token = beginSnapshot(claim);
+    streams.putVertex("later");
+    String lateToken = streams.readToEnd(claim).getToken();
+    streams.acknowledgeToken(claim, token);
+
+    streams.acknowledgeToken(claim, lateToken);
+
+    assertThat(streams.describeGroup("risk").getShards(0).getToken()).isEqualTo(token);
+  }
+
+  @Test
   void lateTokenWithoutAPinDoesNotReplaceANewBootstrap() {
     writeChanges(5);
     var claim = createClaim("risk", streams.joinGroup("risk", "member", From.LATEST));
