@@ -87,3 +87,22 @@ def test_stale_snapshot_begin_is_requested_again_after_a_reconnection(cluster):
                 begun_shards.add(batch.shard)
 
     asyncio.run(asyncio.wait_for(read_snapshots(), TIMEOUT_MS / 1000))
+
+
+def test_join_that_revokes_shards_discards_their_batches_without_yielding(cluster):
+    async def revoke_shards():
+        async with (
+            AsyncClient(cluster.get_addresses(), timeout_ms=TIMEOUT_MS) as client,
+            await client.start_consumer(group="revoked", start="SNAPSHOT", labels=["a"]) as member,
+        ):
+            state = member._session
+            await anext(member)
+            for owned in state._member._shards.values():
+                await owned.subscription.positioned.wait()
+            assert state._queue._has_valid_delivery()
+
+            state._member._apply_assignments({})
+
+            assert not state._queue._has_valid_delivery()
+
+    asyncio.run(asyncio.wait_for(revoke_shards(), TIMEOUT_MS / 1000))

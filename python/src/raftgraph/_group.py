@@ -104,6 +104,8 @@ class GroupMember:
         tasks = self._context.tasks
         for shard, owned in list(self._shards.items()):
             if owned.release is None and epochs.get(shard) != owned.subscription.epoch:
+                # The renewed session_deadline_s would admit a SNAPSHOT_BEGIN until the task runs.
+                owned.subscription.stop()
                 owned.release = tasks.start_task(self._release_shard(owned))
             elif owned.release and owned.release.done():
                 del self._shards[shard]
