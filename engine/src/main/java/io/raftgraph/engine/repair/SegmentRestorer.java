@@ -436,9 +436,11 @@ final class SegmentRestorer implements ReplicaListener {
     List<Integer> peers = receiver.selectPeers(replica.getRaft().configuration().members());
     // Learners need not answer. An override turns dead voters into learners, whose removal waits
     // for the backfill.
+    // To a replica that is cut off, all nodes look dead.
+    boolean isConnected = replica.isCaughtUp(MAX_CAUGHT_UP_LAG_MS);
     List<Integer> voters =
         receiver.selectPeers(replica.getRaft().configuration().voters()).stream()
-            .filter(nodeId -> !isDeadAndDraining(nodeId))
+            .filter(nodeId -> !(isConnected && isDeadAndDraining(nodeId)))
             .toList();
     ManifestQuery.start(
         receiver,
