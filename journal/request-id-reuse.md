@@ -1,6 +1,6 @@
 # Detecting a reused request id across shards
 
-Claims are committed again since `bug-reused-request-id-applied.md`.
+Claims are committed again since `bugs/reused-request-id-applied.md`.
 
 The independent check found that an id reused with mutations of other shards was applied there: outcomes are per shard.
 

@@ -39,15 +39,15 @@ Without any of the membership fixes, seed 199 of 200 lost retained changes in th
 
 | Bug | Failed seeds |
 |---|---|
-| [A lagging replica expires a snapshot](bug-lagging-replica-expires-snapshot.md) | 10 of 1,000 |
-| [An invalid token after an override](bug-snapshot-token-invalid-after-override.md) | 2 of 1,000 |
-| [A lease from the wall clock](bug-snapshot-lease-from-wall-clock.md) | 1 of 1,000 |
-| [A restart forgets that the clocks were behind](bug-restart-forgets-clocks-behind.md) | 1 of about 5,000 |
-| [Changes without a time expire](bug-changes-without-time-expire.md) | 1 of 400 with disk damage |
-| [A partly expired segment stays corrupt](bug-partly-expired-segment-stays-corrupt.md) | 1 of 400 with disk damage |
+| [A lagging replica expires a snapshot](bugs/lagging-replica-expires-snapshot.md) | 10 of 1,000 |
+| [An invalid token after an override](bugs/snapshot-token-invalid-after-override.md) | 2 of 1,000 |
+| [A lease from the wall clock](bugs/snapshot-lease-from-wall-clock.md) | 1 of 1,000 |
+| [A restart forgets that the clocks were behind](bugs/restart-forgets-clocks-behind.md) | 1 of about 5,000 |
+| [Changes without a time expire](bugs/changes-without-time-expire.md) | 1 of 400 with disk damage |
+| [A partly expired segment stays corrupt](bugs/partly-expired-segment-stays-corrupt.md) | 1 of 400 with disk damage |
 
 With one replica, one seed wiped a node that a move had made the only holder of a shard after `safe-to-stop` had passed. The runs now
-replace disks only with several replicas, as the fault model says. `safe-to-stop` has since learned to [consider a move's destination](bug-safe-to-stop-ignores-move.md).
+replace disks only with several replicas, as the fault model says. `safe-to-stop` has since learned to [consider a move's destination](bugs/safe-to-stop-ignores-move.md).
 
 Seeds 1 to 200 took 409 s of CPU time before and 418 s after, in one run each on a shared machine.
 
@@ -62,7 +62,7 @@ Seeds 1 to 200 took 409 s of CPU time before and 418 s after, in one run each on
 | Test | Result |
 |---|---|
 | `LeaderTransferTest` | Passes with its window of 2 s again. Each refused request of the ramp costs 500 ms: 1 of 20 other seeds had two, and missed the window |
-| `ClientRoutingTest` | Needs no retries after [a fix](bug-first-read-excludes-node.md), and passed in 16 of 16 new JVMs. The old client passed in 8 of 8 too, so only `ReadLatencyTest` shows the bug |
-| `ProcessFaultIT` | [A race in the clients](bug-no-quorum-hidden-by-last-attempt.md) explains the failure |
+| `ClientRoutingTest` | Needs no retries after [a fix](bugs/first-read-excludes-node.md), and passed in 16 of 16 new JVMs. The old client passed in 8 of 8 too, so only `ReadLatencyTest` shows the bug |
+| `ProcessFaultIT` | [A race in the clients](bugs/no-quorum-hidden-by-last-attempt.md) explains the failure |
 | `UnreadResponsesIT` | Waited for a counter that other tests had raised, so it could read before any refusal. It now waits for a rise. The failure did not repeat on one core with three busy loops |
 | `MembershipIT` | The failure did not repeat on two cores with five busy loops. No race was found; its requests time out after 5 s |

@@ -135,7 +135,7 @@ public final class ServerSettings {
   /**
    * Lets a cluster without a majority be diagnosed and overridden. It is off because a node that is
    * cut off then also accepts revoked tokens for those calls. See
-   * journal/bug-isolated-node-accepts-revoked-token.md.
+   * journal/bugs/isolated-node-accepts-revoked-token.md.
    */
   public static final Setting<Boolean> ALLOW_UNCONFIRMED_RECOVERY =
       Setting.ofBoolean(
