@@ -35,12 +35,14 @@ SETTINGS = {
     "write.deduplication.window": CENTURY,
     "stream.snapshot.lease": CENTURY,
     "stream.snapshot.time.max": CENTURY,
+    "security.allow_unconfirmed_recovery": "true",
 }
 ENVIRONMENT = os.environ | {"RAFTGRAPH_TOKEN": ROOT_TOKEN, "RAFTGRAPH_ADDRESS": f"127.0.0.1:{BASE_PORT}"}
 # An import's progress is valid only for the same path and modification time.
 IMPORT_FILE = Path("/tmp/raftgraph-release-fixture.csv")
 IMPORT_MODIFICATION_TIME_S = 1_700_000_000
 IMPORT_ROW_COUNT = 300_000
+EDGE_IMPORT_ROW_COUNT = 120
 
 launcher, output_file = sys.argv[1:]
 generator = random.Random(1)
@@ -152,6 +154,27 @@ def create_group(tokens):
     call_method("leave_group", member)
 
 
+def interrupt_edge_import(directory):
+    """Kills an import of keyless edges. Each row has equal ones before and after the interruption."""
+    rows = [f"payer,payee-{number % 4},{number % 3}.50\n" for number in range(EDGE_IMPORT_ROW_COUNT)]
+    IMPORT_FILE.write_text("from,to,amount\n" + "".join(rows))
+    os.utime(IMPORT_FILE, (IMPORT_MODIFICATION_TIME_S, IMPORT_MODIFICATION_TIME_S))
+    progress_file = directory / "edge-import.progress.json"
+    arguments = ["import", "--edges", str(IMPORT_FILE), "--label=wired", "--source=payer:from", "--target=payee:to"]
+    command = [launcher, *arguments, "--rate=10", f"--progress-file={progress_file}"]
+    with subprocess.Popen(command, env=ENVIRONMENT) as process:
+        wait_until(lambda: progress_file.exists() and json.loads(progress_file.read_text())["totals"]["created_count"])
+        # Some rows are stored but not in the progress file.
+        time.sleep(2)
+        process.kill()
+    shutil.move(IMPORT_FILE, directory / "edge-import.csv")
+    return {
+        "arguments": arguments,
+        "modification_time_s": IMPORT_MODIFICATION_TIME_S,
+        "row_count": EDGE_IMPORT_ROW_COUNT,
+    }
+
+
 def interrupt_import(directory):
     """Leaves the input and the progress file of a killed import in `directory`."""
     IMPORT_FILE.write_text("id\n" + "first\n" * (IMPORT_ROW_COUNT - 1) + "last\n")
@@ -177,13 +200,52 @@ def pin_snapshot(shard):
     return {"shard": shard, "token": rows[middle_index]["token"], "rows": rows[middle_index + 1 :]}
 
 
+def create_snapshot_group():
+    """Leaves a group in the middle of each shard's snapshot, and returns the rows that it has not acknowledged."""
+    member = {"group": "bootstrap", "member_id": "first"}
+    remaining_rows = {}
+    for assignment in call_method("join_group", member | {"from": "SNAPSHOT"})["assignments"]:
+        lines = read_stream(assignment["shard"], f"group=bootstrap&epoch={assignment['epoch']}")
+        rows = [line for line in lines if line["type"] == "snapshot_row"]
+        middle_index = len(rows) // 3
+        call_method("acknowledge", assignment | {"group": "bootstrap", "token": rows[middle_index]["token"]})
+        remaining_rows[assignment["shard"]] = rows[middle_index + 1 :]
+    call_method("leave_group", member)
+    return [remaining_rows[shard] for shard in range(SHARD_COUNT)]
+
+
+def read_changes(shard, parameter):
+    return [line for line in read_stream(shard, parameter) if line["type"] == "change"]
+
+
+def is_verified():
+    return subprocess.run([launcher, "verify"], env=ENVIRONMENT, capture_output=True).returncode == 0
+
+
+def override_shard(directory):
+    """Overrides shard 1 and the metadata group on a node that missed some edges, and waits for their repair."""
+    cluster_file = directory / "cluster.json"
+    edges = [create_edge(900 + number, "repaired") for number in range(32)]
+    write_mutations([{"put_edge": edge} for edge in edges[:16]])
+    time.sleep(2)
+    kill_nodes(cluster_file, [3])
+    write_mutations([{"put_edge": edge} for edge in edges[16:]])
+    kill_nodes(cluster_file, [1, 2])
+    run_command("cluster", "start", f"--dir={directory}", "--node=3")
+    survivor_address = f"--address=127.0.0.1:{BASE_PORT + 6}"
+    run_command("admin", "force-leader", survivor_address, f"--shard=1,{SHARD_COUNT}", "--node=3", "--accept-data-loss")
+    run_command("cluster", "start", f"--dir={directory}")
+    wait_until(is_verified)
+    wait_until(lambda: "No problems" in run_command("status"))
+
+
 def kill_nodes(cluster_file, node_ids):
     for node in json.loads(cluster_file.read_text())["nodes"]:
         if node["id"] in node_ids:
             os.kill(node["pid"], signal.SIGKILL)
 
 
-def write_history(directory):
+def write_history(directory, resume_file):
     """Fills the running cluster, and returns its responses."""
     expected = {"bookmarks": [], "retries": []}
     expected["reader_token"] = json.loads(
@@ -206,16 +268,18 @@ def write_history(directory):
     # The checkpoints after those bulk writes precede the last phase, which is too small for one.
     time.sleep(5)
     expected["snapshots"] = [pin_snapshot(shard) for shard in range(SHARD_COUNT)]
+    expected["snapshot_group_rows"] = create_snapshot_group()
+    run_command("stream", "--from=latest", "--no-follow", f"--resume-file={resume_file}")
     time.sleep(5)
     write_phase("after-checkpoint", 400, 11, expected)
 
     expected["streams"] = [
-        {
-            "token": token,
-            "changes": [line for line in read_stream(shard, f"token={token}") if line["type"] == "change"],
-        }
-        for shard, token in enumerate(tokens)
+        {"token": token, "changes": read_changes(shard, f"token={token}")} for shard, token in enumerate(tokens)
     ]
+    resume_file_copy = shutil.copy(resume_file, directory / "resume-copy.json")
+    lines = run_command("stream", "--from=latest", "--no-follow", f"--resume-file={resume_file_copy}").splitlines()
+    Path(resume_file_copy).unlink()
+    expected["resume_file_changes"] = [line for line in map(json.loads, lines) if line["type"] == "change"]
     page = {"start": [HUB], "steps": [{"direction": "IN"}], "result": "EDGES", "page_size": 100}
     page["page_token"] = call_method("traverse", page)["next_page_token"]
     expected["page"] = record_call("traverse", page, "edges")
@@ -227,17 +291,54 @@ def write_history(directory):
     return expected
 
 
+def start_cluster(directory):
+    settings = [f"--set={key}={value}" for key, value in SETTINGS.items()]
+    options = [f"--dir={directory}", f"--shards={SHARD_COUNT}", f"--base-port={BASE_PORT}"]
+    run_command("cluster", "start", *options, *settings)
+
+
+def copy_killed_cluster(running_directory, output_directory, node_ids):
+    """Kills the running `node_ids`, so that the last entries are only in the WAL, and copies the cluster."""
+    kill_nodes(running_directory / "cluster.json", node_ids)
+    run_command("cluster", "stop", f"--dir={running_directory}")
+    shutil.copytree(running_directory, output_directory)
+    cluster_file = output_directory / "cluster.json"
+    cluster = json.loads(cluster_file.read_text())
+    cluster["detached"] = False
+    cluster["jvm_options"] = ["-Xmx512m", "-XX:-AlwaysPreTouch", "-XX:TieredStopAtLevel=1", "-ea:io.raftgraph..."]
+    for node in cluster["nodes"]:
+        node.update(pid=0, data_directory=f"node-{node['id']}/data")
+    cluster_file.write_text(json.dumps(cluster))
+
+
+def create_overridden_cluster(running_directory, directory):
+    """Writes a cluster whose override no checkpoint follows, so that a start applies the entries of its repair."""
+    start_cluster(running_directory)
+    try:
+        override_shard(running_directory)
+        write_mutations([{"put_edge": create_edge(number, "repaired")} for number in range(8)])
+        edges = {"start": list(ACCOUNTS), "steps": [{"direction": "OUT"}], "result": "EDGES"}
+        expected = {
+            "read": record_call("traverse", edges, "edges"),
+            "changes": [read_changes(shard, "from=earliest") for shard in range(SHARD_COUNT)],
+        }
+        copy_killed_cluster(running_directory, directory / "overridden-cluster", [1, 2, 3])
+        return expected
+    finally:
+        run_command("cluster", "stop", f"--dir={running_directory}")
+
+
 def create_fixture(running_directory, directory):
     cluster_option = f"--dir={running_directory}"
-    settings = [f"--set={key}={value}" for key, value in SETTINGS.items()]
-    run_command("cluster", "start", cluster_option, f"--shards={SHARD_COUNT}", f"--base-port={BASE_PORT}", *settings)
+    directory.mkdir()
+    expected = {"override": create_overridden_cluster(running_directory.with_name("overridden"), directory)}
+    start_cluster(running_directory)
     try:
-        directory.mkdir()
-        expected = {"import": interrupt_import(directory)} | write_history(running_directory)
-        # The last entries are then only in the WAL.
-        kill_nodes(running_directory / "cluster.json", [1, 2])
-        run_command("cluster", "stop", cluster_option)
-        shutil.copytree(running_directory, directory / "cluster")
+        override_shard(running_directory)
+        expected["import"] = interrupt_import(directory)
+        expected["edge_import"] = interrupt_edge_import(directory)
+        expected |= write_history(running_directory, directory / "resume.json")
+        copy_killed_cluster(running_directory, directory / "cluster", [1, 2])
 
         # A backup starts a checkpoint, so it follows the copy.
         run_command("cluster", "start", cluster_option)
@@ -249,13 +350,6 @@ def create_fixture(running_directory, directory):
     finally:
         run_command("cluster", "stop", cluster_option)
 
-    cluster_file = directory / "cluster/cluster.json"
-    cluster = json.loads(cluster_file.read_text())
-    cluster["detached"] = False
-    cluster["jvm_options"] = ["-Xmx512m", "-XX:-AlwaysPreTouch", "-XX:TieredStopAtLevel=1", "-ea:io.raftgraph..."]
-    for node in cluster["nodes"]:
-        node.update(pid=0, data_directory=f"node-{node['id']}/data")
-    cluster_file.write_text(json.dumps(cluster))
     with zipfile.ZipFile(output_file, "w", zipfile.ZIP_DEFLATED, compresslevel=9) as archive:
         for file in sorted(directory.rglob("*")):
             if file.name != "server.log":

@@ -2,6 +2,7 @@ package io.raftgraph.testing.upgrade;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -42,7 +43,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * create_release_fixture.py} made the archive; see {@code docs/internals/upgrades.md}.
  */
 @ParameterizedClass
-@ValueSource(strings = {"0.1.0", "0.2.0"})
+@ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0"})
 class ReleasedDataIT {
   private static final String ROOT_TOKEN = "root-token-of-the-release-fixture";
   private static final ObjectMapper MAPPER = new ObjectMapper();
@@ -73,28 +74,53 @@ class ReleasedDataIT {
 
   @Test
   void killedClusterRestartsWithAllOfItsState() throws IOException {
-    cluster =
-        LocalCluster.open(directory.resolve("cluster"), new ClientCredentials(null, ROOT_TOKEN));
-    try (ServerSocket _ = reservePorts()) {
-      try {
-        cluster.startNodes(cluster.getNodeIds());
-        cluster.awaitComplete();
+    runOnReleasedCluster(
+        "cluster",
+        () -> {
+          checkSnapshotTokens();
+          checkSnapshotGroup();
+          checkBookmarks();
+          expected.get("retries").forEach(call -> checkCall(call, Set.of()));
+          expected.get("reads").forEach(call -> checkCall(call, Set.of()));
+          checkCall(expected.get("page"), Set.of());
+          checkStreamsAndGroup();
+          if (expected.has("resume_file_changes")) {
+            checkResumeFile();
+          }
+          checkCredentials();
+          checkReplicasAgreeAfterAWrite();
+          if (expected.has("import")) {
+            checkVertexImportResumes();
+          }
+          if (expected.has("edge_import")) {
+            checkKeylessImportResumes();
+          }
+        });
+  }
 
-        checkSnapshotTokens();
-        checkBookmarks();
-        expected.get("retries").forEach(call -> checkCall(call, Set.of()));
-        expected.get("reads").forEach(call -> checkCall(call, Set.of()));
-        checkCall(expected.get("page"), Set.of());
-        checkStreamsAndGroup();
-        checkCredentials();
-        checkReplicasAgreeAfterAWrite();
-        if (expected.has("import")) {
-          checkImportResumes(expected.get("import"));
-        }
-      } finally {
-        cluster.destroy();
-      }
-    }
+  @Test
+  void finishedOverrideKeepsItsGraphAndItsStreams() throws IOException {
+    assumeTrue(expected.has("override"), "the archive of this release has no override");
+    JsonNode override = expected.get("override");
+    runOnReleasedCluster(
+        "overridden-cluster",
+        () -> {
+          checkCall(override.get("read"), Set.of());
+          for (int shard = 0; shard < override.get("changes").size(); shard++) {
+            for (int nodeId : cluster.getNodeIds()) {
+              assertHasFields(
+                  readChanges(nodeId, shard, "from=earliest"),
+                  override.get("changes").get(shard),
+                  Set.of("token"),
+                  "shard " + shard);
+            }
+          }
+          for (JsonNode edge : override.requiredAt("/read/response/edges")) {
+            assertThat(incrementAmount(edge).get("version").asLong())
+                .isGreaterThan(edge.get("version").asLong());
+          }
+          runCommand("verify");
+        });
   }
 
   @Test
@@ -118,6 +144,31 @@ class ReleasedDataIT {
           .filter(call -> !call.get("method").asText().equals("list_edge_ttls"))
           .forEach(call -> checkCall(call, Set.of("version")));
     }
+  }
+
+  private interface ClusterCheck {
+    void run() throws IOException;
+  }
+
+  private void runOnReleasedCluster(String name, ClusterCheck check) throws IOException {
+    Files.writeString(directory.resolve("root.token"), ROOT_TOKEN);
+    cluster = LocalCluster.open(directory.resolve(name), new ClientCredentials(null, ROOT_TOKEN));
+    try (ServerSocket _ = reservePorts()) {
+      try {
+        cluster.startNodes(cluster.getNodeIds());
+        cluster.awaitComplete();
+        check.run();
+      } finally {
+        cluster.destroy();
+      }
+    }
+  }
+
+  private CommandResult runCommand(String... arguments) {
+    List<String> allArguments = new ArrayList<>(List.of(arguments));
+    allArguments.add("--token-file=" + directory.resolve("root.token"));
+    allArguments.add("--address=" + cluster.getGrpcAddresses().getFirst());
+    return CommandResult.run(allArguments.toArray(String[]::new)).requireSuccess();
   }
 
   private TestCluster startEmptyCluster() {
@@ -181,34 +232,89 @@ class ReleasedDataIT {
     }
   }
 
-  /** The progress file is valid only for the recorded path and modification time of the input. */
-  private void checkImportResumes(JsonNode interrupted) throws IOException {
-    List<String> arguments = new ArrayList<>();
-    interrupted.get("arguments").forEach(argument -> arguments.add(argument.asText()));
-    Path input = Path.of(arguments.get(arguments.indexOf("--vertices") + 1));
-    Collections.addAll(
-        arguments,
-        "--resume",
-        "--format=json",
-        "--progress-file=" + directory.resolve("import.progress.json"),
-        "--token-file=" + directory.resolve("root.token"),
-        "--address=" + cluster.getGrpcAddresses().getFirst());
-    Files.copy(directory.resolve("import.csv"), input, StandardCopyOption.REPLACE_EXISTING);
-    try {
-      Files.setLastModifiedTime(
-          input,
-          FileTime.from(Instant.ofEpochSecond(interrupted.get("modification_time_s").asLong())));
-      JsonNode totals =
-          CommandResult.run(arguments.toArray(String[]::new)).requireSuccess().parseJson();
-      assertThat(totals.get("row_count")).isEqualTo(interrupted.get("row_count"));
-    } finally {
-      Files.delete(input);
+  /** The group had acknowledged a third of each shard's snapshot. */
+  private void checkSnapshotGroup() throws IOException {
+    if (!expected.has("snapshot_group_rows")) {
+      return;
     }
+    JsonNode rows = expected.get("snapshot_group_rows");
+    JsonNode assignments =
+        callMethod("join_group", "{\"group\": \"bootstrap\", \"member_id\": \"second\"}")
+            .get("assignments");
+    assertThat(assignments).hasSameSizeAs(rows);
+    for (JsonNode assignment : assignments) {
+      int shard = assignment.get("shard").asInt();
+      String parameters = "group=bootstrap&epoch=" + assignment.get("epoch");
+      assertHasFields(
+          readEvents(1, shard, parameters, "snapshot_row"),
+          rows.get(shard),
+          Set.of("token"),
+          "snapshot group");
+    }
+  }
+
+  private void checkResumeFile() throws IOException {
+    String output =
+        runCommand(
+                "stream",
+                "--from=latest",
+                "--no-follow",
+                "--resume-file=" + directory.resolve("resume.json"))
+            .output();
+    assertThat(getChangeIds(selectEvents(output, "change")))
+        .isNotEmpty()
+        .containsExactlyInAnyOrderElementsOf(getChangeIds(expected.get("resume_file_changes")));
+  }
+
+  private static List<String> getChangeIds(JsonNode changes) {
+    return changes
+        .valueStream()
+        .map(change -> change.get("shard") + "/" + change.get("sequence"))
+        .toList();
+  }
+
+  private void checkVertexImportResumes() throws IOException {
+    resumeImport(expected.get("import"), "import");
     assertThat(
             callMethod("get", "{\"vertex\": {\"label\": \"imported\", \"key\": \"last\"}}")
                 .get("found")
                 .asBoolean())
         .isTrue();
+  }
+
+  /** Each row has equal ones on both sides of the interruption, and each must become one edge. */
+  private void checkKeylessImportResumes() throws IOException {
+    JsonNode interrupted = expected.get("edge_import");
+    resumeImport(interrupted, "edge-import");
+    String request =
+        """
+        {"start": [{"label": "payer", "key": "payer"}], "steps": [{"labels": ["wired"]}],
+          "result": "EDGES"}
+        """;
+    assertThat(callMethod("traverse", request).get("edges"))
+        .hasSize(interrupted.get("row_count").asInt());
+  }
+
+  /** The progress file is valid only for the recorded path and modification time of the input. */
+  private void resumeImport(JsonNode interrupted, String fileStem) throws IOException {
+    List<String> arguments = new ArrayList<>();
+    interrupted.get("arguments").forEach(argument -> arguments.add(argument.asText()));
+    Path input = Path.of(arguments.get(2));
+    Collections.addAll(
+        arguments,
+        "--resume",
+        "--format=json",
+        "--progress-file=" + directory.resolve(fileStem + ".progress.json"));
+    Files.copy(directory.resolve(fileStem + ".csv"), input, StandardCopyOption.REPLACE_EXISTING);
+    try {
+      Files.setLastModifiedTime(
+          input,
+          FileTime.from(Instant.ofEpochSecond(interrupted.get("modification_time_s").asLong())));
+      JsonNode totals = runCommand(arguments.toArray(String[]::new)).parseJson();
+      assertThat(totals.get("row_count")).isEqualTo(interrupted.get("row_count"));
+    } finally {
+      Files.delete(input);
+    }
   }
 
   private void checkCredentials() {
@@ -220,27 +326,24 @@ class ReleasedDataIT {
     assertThat(sendPost("traverse", read, "unknown").getErrorCode()).isEqualTo("UNAUTHENTICATED");
   }
 
+  private void checkReplicasAgreeAfterAWrite() {
+    incrementAmount(expected.requiredAt("/page/response/edges/0"));
+
+    JsonNode report = runCommand("verify", "--format=json").parseJson();
+    assertThat(report.get("edge_count")).isEqualTo(expected.get("edge_count"));
+  }
+
   /** Updates a stored edge, which must be found by its identity instead of being added again. */
-  private void checkReplicasAgreeAfterAWrite() throws IOException {
-    JsonNode edge = expected.requiredAt("/page/response/edges/0");
+  private JsonNode incrementAmount(JsonNode edge) {
     String request =
         """
-        {"mutations": [{"put_edge": {"source": %s, "label": "paid", "target": %s, "key": %s,
+        {"mutations": [{"put_edge": {"source": %s, "label": %s, "target": %s, "key": %s,
           "increments": {"amount": 1}}}]}
         """
-            .formatted(edge.get("source"), edge.get("target"), edge.get("key"));
-    assertThat(callMethod("write", request).at("/results/0/outcome").asText()).isEqualTo("UPDATED");
-
-    Path tokenFile = Files.writeString(directory.resolve("root.token"), ROOT_TOKEN);
-    JsonNode report =
-        CommandResult.run(
-                "verify",
-                "--format=json",
-                "--token-file=" + tokenFile,
-                "--address=" + cluster.getGrpcAddresses().getFirst())
-            .requireSuccess()
-            .parseJson();
-    assertThat(report.get("edge_count")).isEqualTo(expected.get("edge_count"));
+            .formatted(edge.get("source"), edge.get("label"), edge.get("target"), edge.get("key"));
+    JsonNode result = callMethod("write", request).requiredAt("/results/0");
+    assertThat(result.get("outcome").asText()).isEqualTo("UPDATED");
+    return result;
   }
 
   private void checkCall(JsonNode call, Set<String> ignoredFields) {
@@ -281,6 +384,10 @@ class ReleasedDataIT {
     String path = "shards/" + shard + "/changes?follow=false&" + parameters;
     String body = HttpResult.send(httpClient, createRequest(nodeId, path, ROOT_TOKEN)).body();
     assertThat(body.lines()).last().asString().contains("\"type\":\"end\"");
+    return selectEvents(body, type);
+  }
+
+  private static ArrayNode selectEvents(String body, String type) throws IOException {
     ArrayNode changes = MAPPER.createArrayNode();
     for (String line : body.lines().toList()) {
       JsonNode event = MAPPER.readTree(line);
