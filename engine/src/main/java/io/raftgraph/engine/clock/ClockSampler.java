@@ -11,14 +11,14 @@ import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Samples the clocks of all peers for a {@link ClusterClock}, and stores its expiry time. */
+/** Samples the clocks of all peers for a {@link ClusterClock}, and stores its times. */
 final class ClockSampler {
   /** Holds the sender's monotonic time. */
   private static final MessageType TIME_REQUEST = MessageType.createUnprobed(78);
 
   /**
    * Holds the request's time, wall time, whether cluster time is established, cluster time, expiry
-   * time and the limit of deletion time.
+   * time, the limit of deletion time, retry time and uptime.
    */
   private static final MessageType TIME_REPLY = MessageType.createUnprobed(79);
 
@@ -28,12 +28,15 @@ final class ClockSampler {
   private static final long FIRST_SAMPLE_TIMEOUT_NS = SAMPLE_INTERVAL_NS;
   private static final long STORE_INTERVAL_NS = 10 * SAMPLE_INTERVAL_NS;
 
+  /** Without this, two nodes would raise each other's times by their rounding errors. */
+  private static final long MAX_ROUNDING_ERROR_MS = 2;
+
   private final EngineLoop loop;
   private final ClusterClock clock;
-  private final ExpiryTimeFile file;
+  private final ClockFile file;
   private final long startNs;
 
-  ClockSampler(EngineLoop loop, ClusterClock clock, ExpiryTimeFile file) {
+  ClockSampler(EngineLoop loop, ClusterClock clock, ClockFile file) {
     this.loop = loop;
     this.clock = clock;
     this.file = file;
@@ -58,7 +61,7 @@ final class ClockSampler {
 
   private void requestFirstSample() {
     if (clock.isSynchronized()) {
-      storeExpiryTime();
+      storeTimes();
     } else {
       requestSamples();
       loop.schedule(FIRST_SAMPLE_RETRY_NS, this::requestFirstSample);
@@ -94,7 +97,9 @@ final class ClockSampler {
         .writeBoolean(clock.isEstablished())
         .writeLong(clock.getTimeMs())
         .writeLong(clock.getExpiryTimeMs())
-        .writeLong(clock.getDeletionLimitMs());
+        .writeLong(clock.getDeletionLimitMs())
+        .writeLong(clock.getRetryTimeMs())
+        .writeLong(clock.getUptime().getTimeMs());
   }
 
   private void handleReply(int nodeId, WireReader reply) {
@@ -103,8 +108,7 @@ final class ClockSampler {
     long receiptMs = nowMs + 1;
     long roundTripMs = receiptMs + 1 - reply.readLong();
     if (roundTripMs >= 0 && roundTripMs <= ClusterClock.TOLERANCE_MS) {
-      clock.addSample(
-          nodeId,
+      ClockSample sample =
           new ClockSample(
               receiptMs,
               roundTripMs,
@@ -112,22 +116,28 @@ final class ClockSampler {
               reply.readBoolean(),
               reply.readLong() - receiptMs,
               reply.readLong() - receiptMs,
-              ClusterClock.convertLimitToOffset(reply.readLong(), receiptMs)));
+              ClusterClock.convertLimitToOffset(reply.readLong(), receiptMs));
+      clock.advanceRetryTime(reply.readLong() - MAX_ROUNDING_ERROR_MS);
+      clock.getUptime().advanceTo(reply.readLong() - MAX_ROUNDING_ERROR_MS);
+      clock.addSample(nodeId, sample);
     }
   }
 
-  private void storeExpiryTime() {
-    Runnable scheduleNextStore =
-        () -> loop.scheduleAligned(STORE_INTERVAL_NS, this::storeExpiryTime);
+  private void storeTimes() {
+    Runnable scheduleNextStore = () -> loop.scheduleAligned(STORE_INTERVAL_NS, this::storeTimes);
     loop.runInBackground(
         Platform.Pool.MAINTENANCE,
         Executors.callable(
             () ->
                 file.writeTimes(
-                    new ExpiryTimeFile.Times(clock.getExpiryTimeMs(), clock.getDeletionLimitMs()))),
+                    new ClockFile.Times(
+                        clock.getExpiryTimeMs(),
+                        clock.getDeletionLimitMs(),
+                        clock.getRetryTimeMs(),
+                        clock.getUptime().getTimeMs()))),
         _ -> scheduleNextStore.run(),
         failure -> {
-          LOG.debug("The expiry time was not stored", failure);
+          LOG.debug("The file clock was not written", failure);
           scheduleNextStore.run();
         });
   }

@@ -15,17 +15,23 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A node's cluster time, expiry time and deletion time. All advance with the monotonic clock.
+ * A node's view of the times that the nodes share. All advance with the monotonic clock.
  *
  * <p><b>Cluster time</b> is inherited from running peers, and slews toward the median of the wall
  * clocks. It steps to that median only after they have differed for {@link #STEP_DELAY_MS}.
  *
- * <p><b>Expiry time</b> decides when leases and outcomes end, and never exceeds cluster time. It
- * follows a forward step, or the downtime of all nodes, only after a majority of all nodes has
- * supported cluster time for {@link #EXPIRY_DELAY_MS}.
+ * <p><b>Expiry time</b> decides when leases end, and never exceeds cluster time. It follows a
+ * forward step, or the downtime of all nodes, only after a majority of all nodes has supported
+ * cluster time for {@link #EXPIRY_DELAY_MS}.
  *
  * <p><b>Deletion time</b> decides which edges and changes are old enough to be deleted. It is
  * expiry time, capped by a limit that never steps and only slews toward expiry time.
+ *
+ * <p><b>Retry time</b> is what clients get as {@code cluster_time_ms} and send back with their
+ * writes. It is cluster time, except that it never goes back: after a backward step it runs slower
+ * until cluster time has caught up.
+ *
+ * <p><b>Uptime</b> is how long the cluster has run. No wall clock affects it.
  *
  * <p>Any thread may call the public methods; loop 0 calls the others.
  */
@@ -46,6 +52,8 @@ public final class ClusterClock {
 
   /** The deletion limit slews by 1 ms per interval. */
   private static final long DELETION_SLEW_INTERVAL_MS = 10;
+
+  private static final int MIN_RETRY_TIME_RATE_PERCENT = 90;
 
   private static final long NEVER = -1;
 
@@ -82,6 +90,8 @@ public final class ClusterClock {
   private final IntSupplier nodeCount;
   private final boolean isNewCluster;
   private final Map<Integer, ClockSample> samplesByNode = new TreeMap<>();
+  private final ForwardClock minRetryTime;
+  private final ForwardClock uptime;
 
   // Each offset is a time minus the monotonic time.
   private volatile long clusterOffsetMs;
@@ -110,7 +120,7 @@ public final class ClusterClock {
       LongSupplier wallClockMs,
       LongSupplier monotonicClockNs,
       IntSupplier nodeCount,
-      ExpiryTimeFile.Times storedTimes,
+      ClockFile.Times storedTimes,
       boolean isNewCluster) {
     this.wallClockMs = wallClockMs;
     this.monotonicClockNs = monotonicClockNs;
@@ -121,12 +131,16 @@ public final class ClusterClock {
     medianOffsetMs = clusterOffsetMs;
     expiryOffsetMs = storedTimes.expiryTimeMs() - nowMs;
     deletionLimitOffsetMs = convertLimitToOffset(storedTimes.deletionLimitMs(), nowMs);
+    minRetryTime =
+        new ForwardClock(
+            this::getMonotonicTimeMs, MIN_RETRY_TIME_RATE_PERCENT, storedTimes.retryTimeMs());
+    uptime = new ForwardClock(this::getMonotonicTimeMs, 100, storedTimes.uptimeMs());
   }
 
   /** Adds the clock to the services of all loops of {@code node}. Blocks. */
   public static ClusterClock install(Node node, boolean isNewCluster) {
     Platform platform = node.getPlatform();
-    ExpiryTimeFile file = new ExpiryTimeFile(platform.getFileSystem());
+    ClockFile file = new ClockFile(platform.getFileSystem());
     EngineLoop loop = node.getLoops().getFirst();
     ClusterClock clock =
         new ClusterClock(
@@ -162,6 +176,24 @@ public final class ClusterClock {
   /** Returns cluster time, or the median of the wall clocks if that is earlier. */
   public long getMedianCappedTimeMs() {
     return getMonotonicTimeMs() + Math.min(clusterOffsetMs, medianOffsetMs);
+  }
+
+  /** Returns retry time, which may be too early unless {@link #getSynchronizedTimeMs} has it. */
+  public long getRetryTimeMs() {
+    return Math.max(minRetryTime.getTimeMs(), isPublishable ? getTimeMs() : 0);
+  }
+
+  /** Adopts a retry time that a peer or a log has reached. */
+  public void advanceRetryTime(long timeMs) {
+    minRetryTime.advanceTo(timeMs);
+  }
+
+  /**
+   * Returns uptime. A restart of all nodes loses its last seconds, or all of it without the file
+   * {@code clock}. So advance it to each logged uptime before you compare the two.
+   */
+  public ForwardClock getUptime() {
+    return uptime;
   }
 
   public long getDeletionTimeMs() {
@@ -238,6 +270,7 @@ public final class ClusterClock {
 
   /** Compares the times with the wall clock and the recent samples. */
   void updateOffsets() {
+    advanceRetryTime(getRetryTimeMs());
     long nowMs = getMonotonicTimeMs();
     long wallOffsetMs = wallClockMs.getAsLong() - nowMs;
     samplesByNode.values().removeIf(sample -> nowMs - sample.receiptMs() > SAMPLE_LIFETIME_MS);

@@ -148,12 +148,38 @@ class ClusterClockTest {
     assertThat(clock.getDeletionLimitMs()).isEqualTo(START_MS + elapsedMs);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {-HOUR_MS, HOUR_MS})
+  void uptimeIgnoresAStep(long errorMs) {
+    nodeCount = 1;
+    ClusterClock clock = createClock(0, true);
+    clock.updateOffsets();
+    wallErrorMs = errorMs;
+    runAlone(clock, 2 * ClusterClock.STEP_DELAY_MS);
+
+    assertThat(clock.getTimeMs()).isEqualTo(START_MS + elapsedMs + errorMs);
+    assertThat(clock.getUptime().getTimeMs()).isEqualTo(elapsedMs);
+  }
+
+  @Test
+  void retryTimeRunsSlowerAfterABackwardStepUntilClusterTimeHasCaughtUp() {
+    nodeCount = 1;
+    ClusterClock clock = createClock(0, true);
+    clock.updateOffsets();
+    wallErrorMs = -60_000;
+    runAlone(clock, ClusterClock.STEP_DELAY_MS + 100_000);
+    assertThat(clock.getRetryTimeMs()).isEqualTo(START_MS + elapsedMs - 10_000);
+
+    runAlone(clock, 600_000);
+    assertThat(clock.getRetryTimeMs()).isEqualTo(START_MS + elapsedMs - 60_000);
+  }
+
   private ClusterClock createClock(long storedExpiryTimeMs, boolean isNewCluster) {
     return new ClusterClock(
         () -> START_MS + elapsedMs + wallErrorMs,
         () -> elapsedMs * 1_000_000,
         () -> nodeCount,
-        new ExpiryTimeFile.Times(storedExpiryTimeMs, storedExpiryTimeMs),
+        new ClockFile.Times(storedExpiryTimeMs, storedExpiryTimeMs, 0, 0),
         isNewCluster);
   }
 
