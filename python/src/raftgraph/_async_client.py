@@ -2,7 +2,8 @@
 
 import asyncio
 from collections.abc import Mapping, Sequence
-from typing import Any, Self, Unpack
+from datetime import datetime
+from typing import Any, Literal, Self, Unpack
 
 from raftgraph import _schema
 from raftgraph._channels import ClientOptions
@@ -64,6 +65,11 @@ class AsyncClient(AsyncMethods):
     async def start_consumer(self, **options: Unpack[ConsumerOptions]) -> AsyncConsumer:
         """With `start="LATEST"`, every change that is saved after this returns is delivered."""
         return AsyncConsumer(await self._start_session(options))
+
+    async def resolve_start_tokens(self, start: Literal["LATEST"] | datetime) -> dict[int, str]:
+        """Returns every shard's token at `start`. Store them together before the first run."""
+        session = await self._start_session({"start": start, "follow": False})
+        return await session.read_start_tokens()
 
     async def close(self) -> None:
         """Closes the consumers and the connections. Unanswered requests fail."""

@@ -5,7 +5,8 @@ import logging
 import os
 import threading
 from collections.abc import Coroutine, Mapping, Sequence
-from typing import Any, Self, TypeVar, Unpack
+from datetime import datetime
+from typing import Any, Literal, Self, TypeVar, Unpack
 
 from raftgraph import _schema
 from raftgraph._async_client import AsyncClient
@@ -119,6 +120,10 @@ class Client(BlockingMethods):
     def start_consumer(self, **options: Unpack[ConsumerOptions]) -> Consumer:
         """With `start="LATEST"`, every change that is saved after this returns is delivered."""
         return Consumer(_THREAD.run_coroutine(self._client._start_session(options)))
+
+    def resolve_start_tokens(self, start: Literal["LATEST"] | datetime) -> dict[int, str]:
+        """Returns every shard's token at `start`. Store them together before the first run."""
+        return _THREAD.run_coroutine(self._client.resolve_start_tokens(start))
 
     def close(self) -> None:
         """Closes the consumers and the connections. Unanswered requests fail."""

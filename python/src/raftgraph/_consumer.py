@@ -38,6 +38,7 @@ class ConsumerSession:
         self._on_closed = on_closed
         self._start_fields = _convert_start(options.get("start"))
         self._member: GroupMember | None = None
+        self._subscriptions: list[Subscription] = []
         self._closing: asyncio.Task[None] | None = None
         descriptor = SubscribeRequest.DESCRIPTOR
         fields = {key: value for key, value in options.items() if key in descriptor.fields_by_name}
@@ -63,9 +64,9 @@ class ConsumerSession:
                 self._member = GroupMember(self._context, self._start_fields)
                 positioned = [self._member.joined]
             else:
-                subscriptions = self._subscribe_to_shards()
-                self._context.tasks.start_task(self._end_after(subscriptions))
-                positioned = [subscription.positioned for subscription in subscriptions]
+                self._subscriptions = self._subscribe_to_shards()
+                self._context.tasks.start_task(self._end_after(self._subscriptions))
+                positioned = [subscription.positioned for subscription in self._subscriptions]
             if self._options.get("start") == "LATEST":
                 await self._wait_for_positions(positioned)
         except BaseException:
@@ -79,6 +80,20 @@ class ConsumerSession:
             await self.close()
             self._queue.raise_failure()
         return delivery
+
+    async def read_start_tokens(self) -> dict[int, str]:
+        """Returns the token of each shard's first batch, and closes the consumer."""
+        tokens: dict[int, str] = {}
+        delivery = None
+        try:
+            await self._wait_for_positions([item.positioned for item in self._subscriptions])
+            while len(tokens) < len(self._subscriptions):
+                delivery = await self.take_next(delivery)
+                assert delivery, "every stream begins with a token"
+                tokens.setdefault(delivery.shard, delivery.decode_batch().token)
+        finally:
+            await self.close()
+        return tokens
 
     async def mark_handled(self, delivery: Delivery | None) -> None:
         self._queue.mark_handled(delivery)
@@ -110,8 +125,8 @@ class ConsumerSession:
         for shard in [*shards, *tokens]:
             if shard not in all_shards:
                 raise ValueError(f"shard {shard!r} must be an int from 0 to {all_shards[-1]}")
-        if not self._start_fields and (missing_shards := shards - tokens.keys()):
-            raise ValueError(f"shard {min(missing_shards)} has no token, so start is required")
+        if missing_shards := shards - tokens.keys():
+            _check_fallback_start(min(missing_shards), self._options)
         starts = {shard: {"token": token} for shard, token in tokens.items()}
         return [
             Subscription(self._context, shard, starts.get(shard, self._start_fields))
@@ -144,6 +159,19 @@ def _check_options(options: ConsumerOptions) -> None:
     check_option_names(options, ConsumerOptions)
     if "group" in options and (not options["group"] or options.keys() & {"shards", "tokens"}):
         raise ValueError("group needs a name, and cannot be combined with shards or tokens")
+
+
+def _check_fallback_start(shard: int, options: ConsumerOptions) -> None:
+    """A restart must not resolve LATEST or a time again for a shard whose token was not stored."""
+    start = options.get("start")
+    if start is None:
+        raise ValueError(f"shard {shard} has no token, so start is required")
+    if options.get("tokens") and start not in ("EARLIEST", "SNAPSHOT"):
+        raise ValueError(
+            f"shard {shard} has no token although others have one, so start={start!r} could skip "
+            "its changes; start it at EARLIEST or SNAPSHOT, or store the result of "
+            "resolve_start_tokens before the first run"
+        )
 
 
 def _convert_start(start: str | datetime | None) -> dict[str, Any]:

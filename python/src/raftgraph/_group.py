@@ -8,6 +8,7 @@ import time
 from dataclasses import dataclass
 from typing import Any
 
+from raftgraph._decoding import decode_message
 from raftgraph._delivery import Delivery, StreamBatch
 from raftgraph._errors import TRANSIENT_CODES, RaftGraphError
 from raftgraph._subscription import LOGGER, ConsumerContext, Subscription, sleep_backoff
@@ -73,9 +74,11 @@ class GroupMember:
             await asyncio.sleep(interval_ms / 1000)
 
     async def _join_group(self) -> Any:
+        selection = decode_message(self._context.template)
         fields = {
             "member_id": self._member_id,
             "applied_generation": self._applied_generation,
+            "filter": {name: selection[name] for name in ("operations", "labels")},
             "waits_for_handler": True,
             "ended_shards": self._list_ended_shards(),
         }

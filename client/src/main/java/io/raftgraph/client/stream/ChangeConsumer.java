@@ -78,19 +78,20 @@ public final class ChangeConsumer implements AutoCloseable {
       member.startAndAwait(member.joined);
       return member;
     }
+    options.checkTokens(() -> client.getTopology().getShardCount());
     boolean needsTokens = options.startsAtLatest() && options.isFollowing();
     ChangeConsumer consumer =
         new ChangeConsumer(
-            client, needsTokens ? addLatestTokens(client, options) : options, handlerExecutor);
+            client, needsTokens ? addStartTokens(client, options) : options, handlerExecutor);
     client.getExecutor().execute(consumer::startShards);
     return consumer;
   }
 
   /**
-   * Reads the end of each shard that has no token. A separate consumer does that, because the
-   * application's handler may need a lock or a thread that the caller holds.
+   * Reads the start position of each shard that has no token. A separate consumer does that,
+   * because the application's handler may need a lock or a thread that the caller holds.
    */
-  static ConsumerOptions addLatestTokens(RaftGraphClient client, ConsumerOptions options) {
+  static ConsumerOptions addStartTokens(RaftGraphClient client, ConsumerOptions options) {
     Map<Integer, String> tokens = new HashMap<>(options.tokens());
     Set<Integer> shards = options.listShards(client.getTopology().getShardCount());
     shards.removeAll(tokens.keySet());
@@ -103,8 +104,8 @@ public final class ChangeConsumer implements AutoCloseable {
           public void onChange(ChangeEvent event) {}
 
           @Override
-          public void onEnd(int shard, String token) {
-            tokens.put(shard, token);
+          public void onToken(int shard, String token) {
+            tokens.putIfAbsent(shard, token);
           }
         };
     SubscribeRequest template = SubscribeRequest.newBuilder().setFollow(false).build();
@@ -114,7 +115,8 @@ public final class ChangeConsumer implements AutoCloseable {
             new ConsumerOptions(
                 template, shards, options.start(), Map.of(), tokenCollector, null, null),
             Runnable::run);
-    reader.startAndAwait(reader.completion);
+    reader.startAndAwait(reader.started);
+    reader.close();
     return options.withTokens(tokens);
   }
 

@@ -48,7 +48,11 @@ public final class ConsumerBuilder {
     return this;
   }
 
-  /** Resumes each shard in {@code tokensByShard} after its token. */
+  /**
+   * Resumes each shard in {@code tokensByShard} after its token. With a start at {@link
+   * StartPosition#latest} or a time, either all shards need a token or none; see {@link
+   * #resolveStartTokens}.
+   */
   public ConsumerBuilder setTokens(Map<Integer, String> tokensByShard) {
     this.tokens = Map.copyOf(tokensByShard);
     return this;
@@ -104,17 +108,18 @@ public final class ConsumerBuilder {
   }
 
   /**
-   * Returns the tokens of {@link #setTokens}, and with {@link StartPosition#latest} the present end
-   * of each other shard. An application that stores tokens saves these before it starts; otherwise
-   * a restart skips changes of the shards that had no batch yet.
+   * Returns the tokens of {@link #setTokens}; if there are none and the start is {@link
+   * StartPosition#latest} or a time, the start position of each shard. An application that stores
+   * tokens saves these in one transaction before it starts, so that a restart has all of them.
    *
    * @throws io.raftgraph.protocol.RaftGraphException if that fails or takes more than 30 s
    */
   public Map<Integer, String> resolveStartTokens() {
     ConsumerOptions options =
         new ConsumerOptions(request.build(), shards, start, tokens, event -> {}, null, null);
-    return options.startsAtLatest() && !options.hasGroup()
-        ? Map.copyOf(ChangeConsumer.addLatestTokens(client, options).tokens())
+    options.checkTokens(() -> client.getTopology().getShardCount());
+    return start != null && start.dependsOnStartTime() && !options.hasGroup()
+        ? Map.copyOf(ChangeConsumer.addStartTokens(client, options).tokens())
         : tokens;
   }
 

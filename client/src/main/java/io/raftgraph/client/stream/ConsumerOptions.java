@@ -1,10 +1,13 @@
 package io.raftgraph.client.stream;
 
+import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.SubscribeRequest;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +46,24 @@ record ConsumerOptions(
       IntStream.range(0, shardCount).forEach(result::add);
     }
     return result;
+  }
+
+  /**
+   * Throws {@code INVALID_ARGUMENT} if a restart would resolve {@code start} again for a shard
+   * whose token was not stored.
+   */
+  void checkTokens(IntSupplier shardCount) {
+    if (start != null && start.dependsOnStartTime() && !tokens.isEmpty()) {
+      Set<Integer> missingShards = listShards(shardCount.getAsInt());
+      missingShards.removeAll(tokens.keySet());
+      if (!missingShards.isEmpty()) {
+        throw new RaftGraphException(
+            ErrorCode.INVALID_ARGUMENT,
+            "shards "
+                + missingShards
+                + " have no token although others have one, so a start at latest or a time could skip their changes; start them at earliest or snapshot, or store a token for every shard before the first run (resolveStartTokens)");
+      }
+    }
   }
 
   ConsumerOptions withTokens(Map<Integer, String> newTokens) {

@@ -96,6 +96,10 @@ final class GroupMember implements ShardSet {
             .setMemberId(memberId)
             .setWaitsForHandler(true)
             .setAppliedGeneration(appliedGeneration);
+    request
+        .getFilterBuilder()
+        .addAllOperations(context.options().template().getOperationsList())
+        .addAllLabels(context.options().template().getLabelsList());
     StartPosition start = context.options().start();
     if (start != null) {
       start.applyTo(request);

@@ -48,6 +48,11 @@ public final class StartPosition {
     return request.getFrom() == From.LATEST;
   }
 
+  /** Returns whether a later start could skip retained changes. A time is often a relative one. */
+  boolean dependsOnStartTime() {
+    return isLatest() || request.hasFromTimeMs();
+  }
+
   void applyTo(SubscribeRequest.Builder target) {
     target.mergeFrom(request);
   }

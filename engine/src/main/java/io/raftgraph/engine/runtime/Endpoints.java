@@ -12,6 +12,7 @@ import io.raftgraph.protocol.v1.LeaveGroupRequest;
 import io.raftgraph.protocol.v1.MembershipChange;
 import io.raftgraph.protocol.v1.ResetGroupRequest;
 import io.raftgraph.protocol.v1.RevokeCredentialRequest;
+import io.raftgraph.protocol.v1.UpdateGroupRequest;
 import io.raftgraph.protocol.v1.UpdateRetentionRequest;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -49,6 +50,7 @@ public final class Endpoints {
           LeaveGroupRequest.class,
           MembershipChange.class,
           ResetGroupRequest.class,
+          UpdateGroupRequest.class,
           RevokeCredentialRequest.class,
           UpdateRetentionRequest.class);
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.raftgraph.engine.metadata.GroupKeys;
 import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.shard.OverrideRecord;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
@@ -37,6 +38,9 @@ import org.jspecify.annotations.Nullable;
  * adds up over leaders that each last less than the session timeout.
  */
 final class GroupCoordinator {
+  static final MessageType CHECK_CLAIM = new MessageType(180);
+  static final MessageType SET_FILTER = new MessageType(181);
+
   /** Holds how long a member with overdue heartbeats has been silent, for the next leader. */
   private static final String SILENCE_KEY_PREFIX = "group-silence/";
 
@@ -92,6 +96,8 @@ final class GroupCoordinator {
         StreamCalls.LIST_GROUPS,
         (replica, _, reply) -> coordinator.listGroups(replica, reply));
     LeaderCommand.register(replicas, StreamCalls.FENCE_GROUP, GroupCoordinator::fenceGroup);
+    LeaderCommand.register(replicas, CHECK_CLAIM, GroupCoordinator::checkClaim);
+    LeaderCommand.register(replicas, SET_FILTER, GroupCoordinator::setFilter);
     LeaderCommand.register(
         replicas,
         StreamCalls.DELETE_GROUP,
@@ -137,9 +143,16 @@ final class GroupCoordinator {
     SubscribeRequest start = input.readMessage(SubscribeRequest.parser());
     String tokensKey = GroupKeys.START_TOKENS_PREFIX + request.getGroup();
     GroupState state = findGroup(replica, request.getGroup());
+    GroupFilter filter = request.hasFilter() ? GroupFilter.fromMessage(request.getFilter()) : null;
+    if (state != null && filter != null) {
+      bindFilter(replica, request.getGroup(), state, filter);
+    }
     boolean needsTokens;
     if (state == null) {
       state = createGroup(replica, request, start);
+      if (filter != null) {
+        state.setFilter(filter);
+      }
       needsTokens = StartResolver.dependsOnCallTime(start);
     } else if (state.mustReleaseFormerShards(request.getMemberId(), request.getAppliedGeneration())
         || mustDelayRejoin(state, request)) {
@@ -287,6 +300,46 @@ final class GroupCoordinator {
     state.rebalance();
     saveGroup(replica, group, state);
     definition.writeTo(reply);
+  }
+
+  /** Replies the group's definition if a subscription may claim its shard. */
+  private static void checkClaim(Replica replica, WireReader request, WireWriter reply) {
+    SubscribeRequest claim = request.readMessage(SubscribeRequest.parser());
+    GroupDefinition definition = getGroup(replica, claim.getGroup());
+    GroupState state = definition.state();
+    int shard = claim.getShard();
+    if (state.getOwner(shard).isEmpty() || state.getEpoch(shard) != claim.getEpoch()) {
+      throw new RaftGraphException(StreamErrors.createFencedError(shard, claim.getEpoch()));
+    }
+    bindFilter(replica, claim.getGroup(), state, GroupFilter.fromRequest(claim));
+    definition.writeTo(reply);
+  }
+
+  /** Stores {@code filter} if the group has none, and throws if it has another. */
+  private static void bindFilter(
+      Replica replica, String group, GroupState state, GroupFilter filter) {
+    GroupFilter stored = state.getFilter();
+    if (stored == null) {
+      state.setFilter(filter);
+      saveGroup(replica, group, state);
+    } else {
+      stored.checkRequested(group, filter);
+    }
+  }
+
+  /** Replaces the filter unless a member has joined since the fence, so an epoch has one filter. */
+  private static void setFilter(Replica replica, WireReader request, WireWriter reply) {
+    String group = request.readString();
+    GroupState state = getGroup(replica, group).state();
+    long fencedGeneration = request.readVarint();
+    GroupFilter filter = GroupFilter.readFrom(request);
+    if (!filter.equals(state.getFilter())) {
+      if (state.getGeneration() != fencedGeneration) {
+        throw createInUseError(group);
+      }
+      state.setFilter(filter);
+      saveGroup(replica, group, state);
+    }
   }
 
   private void deleteGroup(Replica replica, String group, long fencedGeneration) {

@@ -59,6 +59,10 @@ final class GroupDescription {
   private void describeShards(GroupDefinition definition) {
     GroupState state = definition.state();
     response.setGroup(group).addAllMembers(state.getMembers());
+    GroupFilter filter = state.getFilter();
+    if (filter != null) {
+      response.setFilter(filter.message());
+    }
     for (int shard = 0; shard < loop.getTopology().getShardCount(); shard++) {
       DescribeGroupResponse.Shard.Builder row =
           response

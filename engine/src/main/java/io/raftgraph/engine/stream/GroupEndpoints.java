@@ -20,6 +20,7 @@ import io.raftgraph.protocol.v1.ListGroupsRequest;
 import io.raftgraph.protocol.v1.RenewSnapshotRequest;
 import io.raftgraph.protocol.v1.ResetGroupRequest;
 import io.raftgraph.protocol.v1.SubscribeRequest;
+import io.raftgraph.protocol.v1.UpdateGroupRequest;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.List;
 import java.util.Map;
@@ -27,8 +28,8 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Handles the requests of the {@code ConsumerGroups} service on the loop that received them. */
 final class GroupEndpoints {
@@ -56,6 +57,7 @@ final class GroupEndpoints {
         (_, context) -> groups.forwardToCoordinator(StreamCalls.LIST_GROUPS, _ -> {}, context));
     endpoints.register(DescribeGroupRequest.class, groups::describeGroup);
     endpoints.register(ResetGroupRequest.class, groups::resetGroup);
+    endpoints.register(UpdateGroupRequest.class, groups::updateGroup);
     endpoints.register(DeleteGroupRequest.class, groups::deleteGroup);
   }
 
@@ -177,47 +179,89 @@ final class GroupEndpoints {
         request.getShardsCount() == 0
             ? listAllShards()
             : List.copyOf(new TreeSet<>(request.getShardsList()));
+    GroupFilter filter = request.hasFilter() ? GroupFilter.fromMessage(request.getFilter()) : null;
     fenceGroup(
         request.getGroup(),
-        epoch -> resetShards(request.getGroup(), epoch, shards, start, context),
+        fenced -> resetShards(request.getGroup(), fenced, shards, start, filter, context),
+        context);
+  }
+
+  private void updateGroup(UpdateGroupRequest request, RequestContext context) {
+    if (!request.hasFilter()) {
+      throw new RaftGraphException(
+          ErrorCode.INVALID_ARGUMENT, "filter is required; an empty one selects all changes");
+    }
+    GroupFilter filter = GroupFilter.fromMessage(request.getFilter());
+    fenceGroup(
+        request.getGroup(),
+        fenced -> replaceFilter(request.getGroup(), fenced, filter, context, context::fail),
         context);
   }
 
   /**
-   * Passes a new epoch to {@code onFenced} if the client still waits. A command that is sent after
-   * the client has given up thus gets a higher epoch, however late the fence arrives.
+   * Claims every shard first. A removed member could otherwise go on acknowledging with the former
+   * filter until the shard's next owner subscribes.
    */
-  private void fenceGroup(String group, LongConsumer onFenced, RequestContext context) {
+  private void replaceFilter(
+      String group,
+      GroupDefinition fenced,
+      GroupFilter filter,
+      RequestContext context,
+      Consumer<ErrorDetail> onFailure) {
+    long epoch = fenced.state().getGeneration();
+    Runnable storeFilter =
+        () ->
+            StreamCalls.callLeader(
+                loop,
+                loop.getTopology().getMetadataShard(),
+                GroupCoordinator.SET_FILTER,
+                output -> filter.writeTo(output.writeString(group).writeVarint(epoch)),
+                _ -> context.respond(EMPTY_RESPONSE, 0, 0),
+                onFailure);
+    List<Integer> shards = listAllShards();
+    CompletionCounter counter = new CompletionCounter(shards.size(), storeFilter, onFailure);
+    for (int shard : shards) {
+      new GroupPositionCalls(loop, group, shard, epoch, counter::fail)
+          .claimPosition(fenced, _ -> counter.succeed());
+    }
+  }
+
+  /**
+   * Passes the group, whose generation is a new epoch, to {@code onFenced} if the client still
+   * waits. A command that is sent after the client has given up thus gets a higher epoch, however
+   * late the fence arrives.
+   */
+  private void fenceGroup(
+      String group, Consumer<GroupDefinition> onFenced, RequestContext context) {
     callCoordinator(
         loop,
         StreamCalls.FENCE_GROUP,
         group,
-        definition ->
-            Endpoints.deferCommand(
-                loop, context, () -> onFenced.accept(definition.state().getGeneration())),
+        definition -> Endpoints.deferCommand(loop, context, () -> onFenced.accept(definition)),
         context::fail);
   }
 
   /** Finds every position before it writes one, so that a refused start changes nothing. */
   private void resetShards(
       String group,
-      long epoch,
+      GroupDefinition fenced,
       List<Integer> shards,
       SubscribeRequest start,
+      @Nullable GroupFilter filter,
       RequestContext context) {
     Map<Integer, SubscribeRequest> starts = new TreeMap<>();
+    Consumer<ErrorDetail> onFailure =
+        error ->
+            context.fail(
+                ErrorCode.OUTCOME_UNKNOWN,
+                "the reset may be incomplete; repeat the request: " + error.getMessage());
+    Runnable onWritten =
+        filter == null
+            ? () -> context.respond(EMPTY_RESPONSE, 0, 0)
+            : () -> replaceFilter(group, fenced, filter, context, onFailure);
+    long epoch = fenced.state().getGeneration();
     Runnable writeStarts =
-        () ->
-            updateShards(
-                group,
-                epoch,
-                Command.RESET,
-                starts,
-                () -> context.respond(EMPTY_RESPONSE, 0, 0),
-                error ->
-                    context.fail(
-                        ErrorCode.OUTCOME_UNKNOWN,
-                        "some shards may be unchanged; repeat the request: " + error.getMessage()));
+        () -> updateShards(group, epoch, Command.RESET, starts, onWritten, onFailure);
     if (StartResolver.dependsOnCallTime(start)) {
       resolveTokens(
           shards,
@@ -260,14 +304,16 @@ final class GroupEndpoints {
     String group = request.getGroup();
     fenceGroup(
         group,
-        epoch ->
-            StreamCalls.callLeader(
-                loop,
-                loop.getTopology().getMetadataShard(),
-                StreamCalls.DELETE_GROUP,
-                output -> output.writeString(group).writeVarint(epoch),
-                _ -> deletePositions(group, epoch, () -> context.respond(EMPTY_RESPONSE, 0, 0)),
-                context::fail),
+        fenced -> {
+          long epoch = fenced.state().getGeneration();
+          StreamCalls.callLeader(
+              loop,
+              loop.getTopology().getMetadataShard(),
+              StreamCalls.DELETE_GROUP,
+              output -> output.writeString(group).writeVarint(epoch),
+              _ -> deletePositions(group, epoch, () -> context.respond(EMPTY_RESPONSE, 0, 0)),
+              context::fail);
+        },
         context);
   }
 

@@ -1,5 +1,7 @@
 package io.raftgraph.engine.stream;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.protocol.ResumeToken;
 import io.raftgraph.protocol.v1.ErrorDetail;
@@ -14,7 +16,7 @@ record GroupPositionCalls(
       GroupPositions.Command command,
       SubscribeRequest argument,
       Consumer<SubscribeRequest> onDone) {
-    send(command, 0, argument, onDone);
+    send(command, 0, 0, argument, onDone);
   }
 
   /** Takes ownership, and passes the group's position to {@code onDone}. */
@@ -22,6 +24,7 @@ record GroupPositionCalls(
     send(
         GroupPositions.Command.CLAIM,
         definition.state().getCreatedGeneration(),
+        requireNonNullElse(definition.state().getFilter(), GroupFilter.ALL).computeDigest(),
         definition.getStart(shard),
         onDone);
   }
@@ -31,6 +34,7 @@ record GroupPositionCalls(
     send(
         GroupPositions.Command.READ,
         definition.state().getCreatedGeneration(),
+        0,
         SubscribeRequest.getDefaultInstance(),
         stored ->
             onDone.accept(
@@ -48,6 +52,7 @@ record GroupPositionCalls(
   private void send(
       GroupPositions.Command command,
       long createdGeneration,
+      long filterDigest,
       SubscribeRequest argument,
       Consumer<SubscribeRequest> onDone) {
     StreamCalls.callLeader(
@@ -60,6 +65,7 @@ record GroupPositionCalls(
                 .writeString(group)
                 .writeVarint(epoch)
                 .writeVarint(createdGeneration)
+                .writeLong(filterDigest)
                 .writeMessage(argument),
         reply -> onDone.accept(reply.readMessage(SubscribeRequest.parser())),
         onFailure);

@@ -41,10 +41,16 @@ final class GroupPositions {
    *
    * @param maxPinVersion the highest {@link SnapshotPin#createdVersion} that was acknowledged in
    *     {@code epoch}, or 0
+   * @param filterDigest that of the {@link GroupFilter} with which {@code epoch} was claimed
    * @param version the version of the system value
    */
   private record StoredPosition(
-      long epoch, SubscribeRequest start, long maxPinVersion, Restart restart, long version) {}
+      long epoch,
+      SubscribeRequest start,
+      long maxPinVersion,
+      Restart restart,
+      long filterDigest,
+      long version) {}
 
   /** The pin of the newest bootstrap that replaced another position within the current epoch. */
   private record Restart(long pinId, long createdIndex) {
@@ -57,7 +63,7 @@ final class GroupPositions {
   }
 
   static final String KEY_PREFIX = "group-position/";
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
 
   /** Stream order. A snapshot's rows precede the plain position with the same sequence. */
   private static final Comparator<ResumeToken> TOKEN_ORDER =
@@ -75,8 +81,9 @@ final class GroupPositions {
     replicas.registerCallHandler(
         StreamCalls.GET_GROUP_EPOCH,
         (replica, caller, request) -> {
-          long epoch = getAppliedEpoch(replica, request.readString());
-          caller.reply().writeVarint(epoch);
+          StoredPosition stored =
+              decodePosition(replica.getState().getSystemValue(KEY_PREFIX + request.readString()));
+          caller.reply().writeVarint(stored.epoch()).writeLong(stored.filterDigest());
         });
   }
 
@@ -98,6 +105,7 @@ final class GroupPositions {
     String key = KEY_PREFIX + request.readString();
     long epoch = request.readVarint();
     long createdGeneration = request.readVarint();
+    long filterDigest = request.readLong();
     SubscribeRequest argument = request.readMessage(SubscribeRequest.parser());
     StoredPosition stored = decodePosition(replica.getEvaluator().getSystemValue(key));
     if (stored.epoch() <= createdGeneration) {
@@ -161,6 +169,7 @@ final class GroupPositions {
             .writeVarint(epoch == stored.epoch() ? Math.max(stored.maxPinVersion(), pinVersion) : 0)
             .writeLong(restart.pinId())
             .writeVarint(restart.createdIndex())
+            .writeLong(command == Command.CLAIM ? filterDigest : stored.filterDigest())
             .toByteArray();
     replica.getEvaluator().setSystemValue(key, command == Command.DELETE ? null : encoded);
     reply.writeMessage(start);
@@ -233,11 +242,11 @@ final class GroupPositions {
 
   private static StoredPosition decodePosition(@Nullable SystemValue value) {
     if (value == null) {
-      return new StoredPosition(0, SubscribeRequest.getDefaultInstance(), 0, Restart.NONE, 0);
+      return new StoredPosition(0, SubscribeRequest.getDefaultInstance(), 0, Restart.NONE, 0, 0);
     }
     WireReader input = new WireReader(value.bytes());
     int version = input.readByte();
-    if (version != 1 && version != FORMAT_VERSION) {
+    if (version < 1 || version > FORMAT_VERSION) {
       throw new MalformedDataException("unsupported group position format version " + version);
     }
     return new StoredPosition(
@@ -245,6 +254,7 @@ final class GroupPositions {
         input.readMessage(SubscribeRequest.parser()),
         version == 1 ? 0 : input.readVarint(),
         version == 1 ? Restart.NONE : new Restart(input.readLong(), input.readVarint()),
+        version < 3 ? 0 : input.readLong(),
         value.version());
   }
 }

@@ -17,13 +17,14 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The members of a consumer group and the owner of each shard. A shard moves only after its owner
  * has released it or left, and as few shards move as an even assignment allows.
  */
 final class GroupState {
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
   private static final String NO_OWNER = "";
 
   private final SubscribeRequest start;
@@ -41,6 +42,9 @@ final class GroupState {
 
   private long generation;
 
+  /** Null until a join or a subscription states one. No token has advanced until then. */
+  private @Nullable GroupFilter filter;
+
   GroupState(int shardCount, SubscribeRequest start, long generation) {
     this.start = start;
     this.createdGeneration = generation;
@@ -56,9 +60,17 @@ final class GroupState {
     return start;
   }
 
-  /** Returns a number that rises with every modification. */
+  /** Returns a number that rises with every modification of the members or owners. */
   long getGeneration() {
     return generation;
+  }
+
+  @Nullable GroupFilter getFilter() {
+    return filter;
+  }
+
+  void setFilter(GroupFilter filter) {
+    this.filter = filter;
   }
 
   long getCreatedGeneration() {
@@ -194,7 +206,11 @@ final class GroupState {
       output.writeVarint(Collections.binarySearch(sortedMembers, owners[shard]) + 1L);
       output.writeVarint(epochs[shard]).writeVarint(revokedGenerations[shard]);
     }
-    return output.writeVarint(createdGeneration).toByteArray();
+    output.writeVarint(createdGeneration).writeBoolean(filter != null);
+    if (filter != null) {
+      filter.writeTo(output);
+    }
+    return output.toByteArray();
   }
 
   static GroupState decode(byte[] encoded) {
@@ -217,6 +233,12 @@ final class GroupState {
       state.revokedGenerations[shard] = input.readVarint();
     }
     state.createdGeneration = version == 1 ? 0 : input.readVarint();
+    if (version < 3) {
+      // The members' filter is unknown, and only an unfiltered member is certain to skip nothing.
+      state.filter = GroupFilter.ALL;
+    } else if (input.readBoolean()) {
+      state.filter = GroupFilter.readFrom(input);
+    }
     return state;
   }
 }

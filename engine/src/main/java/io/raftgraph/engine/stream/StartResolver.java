@@ -154,7 +154,9 @@ record StartResolver(
         output -> output.writeString(claim.getGroup()),
         reply -> {
           long storedEpoch = reply.readVarint();
-          if (storedEpoch == claim.getEpoch()) {
+          long filterDigest = reply.readLong();
+          if (storedEpoch == claim.getEpoch()
+              && filterDigest == GroupFilter.fromRequest(claim).computeDigest()) {
             onAlreadyClaimed.run();
           } else if (storedEpoch > claim.getEpoch()) {
             onFailure.accept(StreamErrors.createFencedError(shard, claim.getEpoch()));
@@ -196,23 +198,17 @@ record StartResolver(
       Consumer<ErrorDetail> onCoordinatorUnavailable) {
     ShardCall call =
         ShardCall.of(
-            output -> output.writeString(claim.getGroup()),
-            reply -> {
-              GroupDefinition definition = GroupDefinition.readFrom(reply);
-              GroupState state = definition.state();
-              if (state.getOwner(shard).isEmpty() || state.getEpoch(shard) != claim.getEpoch()) {
-                onFailure.accept(StreamErrors.createFencedError(shard, claim.getEpoch()));
-              } else {
-                createPositionCalls(claim).claimPosition(definition, onClaimed);
-              }
-            },
+            output -> output.writeMessage(claim),
+            reply ->
+                createPositionCalls(claim)
+                    .claimPosition(GroupDefinition.readFrom(reply), onClaimed),
             error ->
                 (Errors.isTransient(error.getCode()) ? onCoordinatorUnavailable : onFailure)
                     .accept(error));
     loop.getCalls()
         .callLeader(
             loop.getTopology().getMetadataShard(),
-            StreamCalls.GET_GROUP,
+            GroupCoordinator.CHECK_CLAIM,
             loop.getNowNs() + coordinatorTimeoutNs,
             call);
   }

@@ -3,6 +3,7 @@ package io.raftgraph.engine.stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raftgraph.protocol.v1.SubscribeRequest;
+import java.util.Arrays;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
@@ -10,6 +11,17 @@ class GroupStateTest {
   private static final int SHARD_COUNT = 64;
 
   private GroupState state = new GroupState(SHARD_COUNT, SubscribeRequest.getDefaultInstance(), 0);
+
+  @Test
+  void groupOfAnEarlierFormatIsUnfiltered() {
+    byte[] encoded = state.encode();
+    assertThat(GroupState.decode(encoded).getFilter()).isNull();
+    // Format 2 ends before the filter.
+    encoded[0] = 2;
+
+    assertThat(GroupState.decode(Arrays.copyOf(encoded, encoded.length - 1)).getFilter())
+        .isEqualTo(GroupFilter.ALL);
+  }
 
   @Test
   void shardMovesOnlyAfterItsOwnerAppliedTheRevocation() {

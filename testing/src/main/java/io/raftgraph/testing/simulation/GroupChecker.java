@@ -2,6 +2,7 @@ package io.raftgraph.testing.simulation;
 
 import com.google.protobuf.ByteString;
 import io.raftgraph.protocol.ResumeToken;
+import io.raftgraph.protocol.v1.StreamBatch;
 import io.raftgraph.protocol.v1.SubscribeRequest.From;
 import io.raftgraph.testing.history.PromiseViolation;
 import java.util.HashSet;
@@ -153,6 +154,14 @@ final class GroupChecker {
       // The end of a snapshot releases its pin.
       expiry.checkSnapshotExpiry(shard, creationTimeNs);
     }
+  }
+
+  /**
+   * Checks the first batch of a subscription whose filter differs from that of a confirmed join or
+   * claim. Its token would cover changes that no member receives.
+   */
+  void checkOtherFilter(int shard, StreamBatch batch) {
+    require(batch.hasError() || hasOverride(shard), shard, "served another filter");
   }
 
   /** An override of the shard or of the metadata group may lose positions and epochs. */

@@ -79,8 +79,7 @@ final class GroupShardConsumer {
       reconnect();
       return;
     }
-    SubscribeRequest.Builder request =
-        SubscribeRequest.newBuilder().setShard(shard).setGroup(checker.name).setEpoch(epoch);
+    SubscribeRequest.Builder request = createRequest();
     if (lastBatch != null && scheduler.drawChance(0.5)) {
       request.setToken(lastBatch.getToken());
     } else {
@@ -121,9 +120,26 @@ final class GroupShardConsumer {
     if (record != null) {
       record.addBatch(batch);
     }
+    if (group.isDisrupting() && scheduler.drawChance(0.02)) {
+      subscribeWithOtherFilter();
+    }
     if (!isAcknowledging && scheduler.drawChance(0.1)) {
       acknowledgeToken(batch.getToken());
     }
+  }
+
+  private void subscribeWithOtherFilter() {
+    SimulatedProcess process = scheduler.drawElement(cluster.getMachines()).process;
+    if (process != null) {
+      cluster.coverage.increment("group.other_filter");
+      new SimulatedSubscription(
+              scheduler, process, batch -> checker.checkOtherFilter(shard, batch), () -> {})
+          .subscribe(createRequest().addLabels("other").build());
+    }
+  }
+
+  private SubscribeRequest.Builder createRequest() {
+    return SubscribeRequest.newBuilder().setShard(shard).setGroup(checker.name).setEpoch(epoch);
   }
 
   private void handleError(ErrorDetail error) {

@@ -401,6 +401,7 @@ class ConsumerGroupIT {
         ChangeConsumer member =
             ChangeConsumer.newBuilder(client)
                 .setGroup("rejoin")
+                .setLabels("rejoin")
                 .setStart(StartPosition.latest())
                 .start(handler)) {
       member.getStarted().join();
@@ -449,6 +450,22 @@ class ConsumerGroupIT {
     assertThat(cluster.runCommand("group", "describe", "cli").errorOutput())
         .contains("does not exist");
     assertThat(consumeWithCommand()).isEmpty();
+  }
+
+  @Test
+  void commandWithAnotherFilterIsRefusedUntilTheGroupIsUpdated() {
+    String[] stream = {"stream", "--group=filter", "--from=latest", "--no-follow", "--labels=old"};
+    cluster.runCommand(stream).requireSuccess();
+    List<String> keys = writeVertices(cluster, "new", 0, 8);
+    stream[stream.length - 1] = "--labels=new";
+
+    assertThat(cluster.runCommand(stream).errorOutput()).contains("labels=[old]", "group update");
+    assertThat(cluster.runCommand("group", "update", "filter").errorOutput()).contains("required");
+    cluster.runCommand("group", "update", "filter", "--labels=new").requireSuccess();
+
+    assertThat(cluster.runCommand("group", "describe", "filter").output()).contains("[new]");
+    assertThat(extractValues(parseLines(cluster.runCommand(stream).output()), "/vertex/key"))
+        .containsExactlyInAnyOrderElementsOf(keys);
   }
 
   @Test

@@ -1,0 +1,24 @@
+# A group's position belongs to one filter, one owner and one run
+
+Four open bugs let a stored position pass changes that nobody had handled, or move back. The options were compared by reasoning; only the chosen ones were built.
+
+## The filter
+
+| Option | Problem |
+|---|---|
+| Only `JoinGroup` states it | The subscription applies the filter, and can differ from the join. Every existing HTTP member with a filter would break |
+| Only subscriptions state it | A wrong member takes shards from the others before it is refused, and one without shards is never refused |
+| Each shard stores its own | Two members that start together could each bind half of the shards |
+| **The coordinator stores the first one that a join or a claim states** | A reconnect must not need the coordinator, so each position also stores a 64-bit digest |
+
+An update first claims every shard. Without that, a member that was removed but still runs could acknowledge with the former filter after the update.
+
+A group of an earlier release has an unknown filter. Adopting that of the first member would need no upgrade step, but a deployment that changes
+the filter together with the upgrade would skip changes exactly as before. Such a group therefore counts as unfiltered, which can skip nothing,
+and its filtered members are refused until `group update`.
+
+## Missing tokens
+
+Tokens that lack some shards are refused with `latest` or a time. A fixed time would be safe, but a client cannot tell it from "an hour ago".
+`earliest` and `snapshot` stay allowed, and the examples use them: they deliver all that the cluster has whenever they are resolved, and tokens
+resolved in advance for them would expire soon.
