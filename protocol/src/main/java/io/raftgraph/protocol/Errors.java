@@ -11,6 +11,13 @@ public final class Errors {
           ErrorCode.UNAVAILABLE,
           "this node was paused or stalled, so the request may be outdated and was not applied; retry");
 
+  /** The answer to a write that was too old on arrival, so that no shard applies this attempt. */
+  public static final ErrorDetail EXPIRED_ATTEMPT_REFUSAL =
+      Errors.createDetail(
+          ErrorCode.OUTCOME_UNKNOWN,
+          "first_attempt_time_ms is older than write.deduplication.window, so this attempt was"
+              + " refused; read the data to learn whether an earlier attempt was applied");
+
   private Errors() {}
 
   public static ErrorDetail createDetail(ErrorCode code, String message) {

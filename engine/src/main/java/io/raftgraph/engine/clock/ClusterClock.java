@@ -99,8 +99,6 @@ public final class ClusterClock {
   private volatile long medianOffsetMs;
   private volatile long deletionLimitOffsetMs;
 
-  private volatile long backwardStepMs;
-  private volatile long timeBeforeStepMs;
   private volatile boolean isSynchronized;
   private volatile boolean isConfirmed;
   private volatile boolean isPublishable;
@@ -166,16 +164,11 @@ public final class ClusterClock {
   }
 
   /**
-   * Returns cluster time for clients, or 0 unless a majority of all nodes took part in choosing it.
-   * A client stamps its writes to every node with this time.
+   * Returns retry time for clients, or 0 unless a majority of all nodes took part in choosing it. A
+   * client stamps its writes to every node with this time.
    */
   public long getSynchronizedTimeMs() {
-    return isPublishable ? getTimeMs() : 0;
-  }
-
-  /** Returns cluster time, or the median of the wall clocks if that is earlier. */
-  public long getMedianCappedTimeMs() {
-    return getMonotonicTimeMs() + Math.min(clusterOffsetMs, medianOffsetMs);
+    return isPublishable ? getRetryTimeMs() : 0;
   }
 
   /** Returns retry time, which may be too early unless {@link #getSynchronizedTimeMs} has it. */
@@ -225,19 +218,6 @@ public final class ClusterClock {
     return wallClockMs.getAsLong() - getTimeMs();
   }
 
-  /**
-   * Converts a cluster time that a client has observed to one that is at most {@code nowMs}. A time
-   * from before a backward step keeps its age.
-   */
-  public long convertPastTime(long timeMs, long nowMs) {
-    return Math.min(nowMs, timeMs - nowMs > TOLERANCE_MS ? timeMs - backwardStepMs : timeMs);
-  }
-
-  /** Returns the cluster time just before its last step, or 0. */
-  public long getTimeBeforeStepMs() {
-    return timeBeforeStepMs;
-  }
-
   /** Returns whether peers may inherit cluster time. */
   boolean isEstablished() {
     return isEstablished;
@@ -254,7 +234,7 @@ public final class ClusterClock {
     return limitMs == 0 ? UNKNOWN_OFFSET : limitMs - nowMs;
   }
 
-  long getMonotonicTimeMs() {
+  public long getMonotonicTimeMs() {
     return TimeUnit.NANOSECONDS.toMillis(monotonicClockNs.getAsLong());
   }
 
@@ -376,8 +356,6 @@ public final class ClusterClock {
   private void stepTime(long offsetMs, long nowMs) {
     LOG.warn(
         "Cluster time steps by {} ms to the median of the wall clocks", offsetMs - clusterOffsetMs);
-    timeBeforeStepMs = nowMs + clusterOffsetMs;
-    backwardStepMs = Math.max(0, clusterOffsetMs - offsetMs);
     clusterOffsetMs = offsetMs;
     lastAgreementMs = nowMs;
     supportedSinceMs = nowMs;

@@ -1,37 +1,44 @@
 package io.raftgraph.engine.write;
 
 import io.raftgraph.engine.clock.ClusterClock;
-import io.raftgraph.engine.runtime.Platform;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.graph.outcome.OutcomeTable;
+import io.raftgraph.graph.state.Evaluator;
 import io.raftgraph.graph.state.ShardState;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ErrorCode;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongSupplier;
 
-/** Expires the outcomes of a leader's shard, and refuses the retries that may have lost theirs. */
+/**
+ * Expires the outcomes of one loop's shards, and refuses the retries that may have lost theirs.
+ *
+ * <p>A shard keeps an outcome until its expiry watermark reaches the request's {@link AttemptTime},
+ * and refuses every attempt time that the watermark has reached. The watermark is logged and only
+ * rises, so clocks decide when a retry is refused, but never whether it is applied twice.
+ */
 final class DeduplicationWindow {
-  /** Logged time that is further ahead of cluster time results from a clock error, and is reset. */
-  private static final long MAX_SKEW_MS = 2 * ClusterClock.TOLERANCE_MS;
-
-  /** Exceeds the tolerated clock difference and the tick interval of {@link PauseGuard}. */
+  /** Exceeds the interval of the clock samples and the tick interval of {@link PauseGuard}. */
   private static final long MIN_RETRY_MARGIN_MS = 3000;
+
+  /** Lets one log record cover the attempt times of this period. */
+  private static final long OUTCOME_TIME_HEADROOM_MS = 1000;
 
   private final ClusterClock clock;
   private final long windowMs;
-  private final long retryMarginMs;
-  private final AttemptTimeSkew attemptTimeSkew;
 
-  /** Cluster time without the forward steps since this process first saw it confirmed. */
-  private LongSupplier steplessClockMs = () -> Long.MAX_VALUE;
+  /** Bounds how far an attempt time may be ahead, because it delays the expiry of all outcomes. */
+  private final long maxLeadMs;
+
+  private final DelayedRetryTime windowStart;
+  private final DelayedRetryTime marginStart;
 
   DeduplicationWindow(ClusterClock clock, Duration window) {
     this.clock = clock;
     windowMs = window.toMillis();
-    retryMarginMs = getRetryMarginMs(window);
-    attemptTimeSkew = new AttemptTimeSkew(windowMs + MAX_SKEW_MS, retryMarginMs);
+    maxLeadMs = windowMs + 2 * ClusterClock.TOLERANCE_MS;
+    windowStart = new DelayedRetryTime(clock, windowMs);
+    marginStart = new DelayedRetryTime(clock, getRetryMarginMs(window));
   }
 
   /**
@@ -42,98 +49,71 @@ final class DeduplicationWindow {
     return Math.max(window.toMillis() / 10, MIN_RETRY_MARGIN_MS);
   }
 
-  /**
-   * Refuses a request without an outcome if its first attempt's outcome may have expired.
-   *
-   * @param firstAttemptTimeMs 0 if unknown
-   * @param isAgeUnknown whether {@code firstAttemptTimeMs} is only the arrival time of this attempt
-   */
-  void checkRetryAge(ShardState state, long firstAttemptTimeMs, boolean isAgeUnknown) {
-    if (isAgeUnknown
-        && firstAttemptTimeMs != 0
-        && firstAttemptTimeMs <= getRetryTimeMs() - retryMarginMs) {
+  /** Returns whether the positive {@code attemptTimeMs} precedes the window. */
+  boolean hasExpired(long attemptTimeMs) {
+    return attemptTimeMs <= Math.max(AttemptTime.EXPIRED.timeMs(), windowStart.getTimeMs());
+  }
+
+  /** Refuses a request without an outcome if its first attempt's outcome may have expired. */
+  void checkAttemptTime(ShardState state, AttemptTime attempt) {
+    long timeMs = attempt.timeMs();
+    if (timeMs == 0) {
+      return;
+    }
+    if (attempt.source() == AttemptTime.Source.LATEST_ARRIVAL
+        && timeMs <= marginStart.getTimeMs()) {
       throw new RaftGraphException(
           ErrorCode.OUTCOME_UNKNOWN,
           "this attempt has no first_attempt_time_ms and waited for a tenth of"
               + " write.deduplication.window, so it was refused; read the data to learn whether an"
               + " earlier attempt was applied");
     }
-    // The shard's limit is in the future if outcomes expired while cluster time was ahead.
-    boolean mayHaveExpired =
-        firstAttemptTimeMs <= state.getOutcomesExpiredThroughMs()
-            && firstAttemptTimeMs <= clock.getTimeMs() - Math.min(MAX_SKEW_MS, windowMs);
-    if (firstAttemptTimeMs != 0
-        && (mayHaveExpired || firstAttemptTimeMs <= getRetryTimeMs() - windowMs)) {
+    if (timeMs <= state.getOutcomesExpiredThroughMs() || hasExpired(timeMs)) {
       throw new RaftGraphException(
           ErrorCode.OUTCOME_UNKNOWN,
-          "first_attempt_time_ms is older than write.deduplication.window, so this attempt was"
-              + " refused; read the data to learn whether an earlier attempt was applied");
+          "first_attempt_time_ms became older than write.deduplication.window before this attempt"
+              + " reached its shard; read the data to learn whether an earlier attempt was applied");
+    }
+    if (attempt.source() == AttemptTime.Source.CLIENT
+        && timeMs - maxLeadMs > clock.getRetryTimeMs()) {
+      throw new RaftGraphException(
+          ErrorCode.UNAVAILABLE,
+          ("first_attempt_time_ms %d is over write.deduplication.window ahead of cluster_time_ms"
+                  + " %d, so this attempt was not applied; take it from a response's cluster_time_ms")
+              .formatted(timeMs, clock.getRetryTimeMs()));
     }
   }
 
-  /**
-   * Keeps the next outcome until retries with {@code firstAttemptTimeMs}, as the client sent it,
-   * are refused. A time that is over one window ahead is ignored, which bounds the memory.
-   */
-  void extendForFutureAttempt(Replica leader, long firstAttemptTimeMs) {
-    attemptTimeSkew.recordAttempt(leader, firstAttemptTimeMs, clock.getTimeMs());
+  /** Keeps the outcome that {@code evaluator} logs next until {@code attempt} is refused. */
+  void retainNextOutcome(Evaluator evaluator, AttemptTime attempt) {
+    long timeMs = attempt.timeMs() == 0 ? clock.getRetryTimeMs() : attempt.timeMs();
+    evaluator.advanceOutcomeTime(timeMs, OUTCOME_TIME_HEADROOM_MS);
+  }
+
+  /** Must be called periodically. */
+  void sampleClock() {
+    windowStart.addSample();
+    marginStart.addSample();
   }
 
   /**
-   * Must be called periodically on every replica. An outcome may have been logged with too early a
-   * time, so a leader also keeps it until it has itself held it for the window.
+   * Must be called periodically on every replica. The retries of a request without {@code
+   * first_attempt_time_ms} are never refused, so a leader also keeps each outcome until it has
+   * itself held it for the window.
    */
   void expireOutcomes(Replica replica) {
-    if (clock.isConfirmed() && clock.getTimeMs() < steplessClockMs.getAsLong()) {
-      startSteplessClock(replica.getLoop().getNode().getPlatform());
-    }
     long nowNs = replica.getLoop().getNowNs();
-    OutcomeTable outcomes = replica.getState().getOutcomes();
+    ShardState state = replica.getState();
+    OutcomeTable outcomes = state.getOutcomes();
     outcomes.recordAge(nowNs);
+    // Restores retry time if all nodes have lost their file clock.
+    clock.advanceRetryTime(
+        Math.max(
+            state.getOutcomesExpiredThroughMs() + 1,
+            outcomes.getLatestTimeMs() - maxLeadMs - OUTCOME_TIME_HEADROOM_MS));
     if (replica.isWritable()) {
-      resetFutureTimes(replica);
-      long heldThroughMs =
-          outcomes.getLoggedTimeAt(nowNs - TimeUnit.MILLISECONDS.toNanos(windowMs));
-      long windowStartMs = clock.getExpiryTimeMs() - windowMs;
-      long expiredThroughMs =
-          Math.min(
-              RepeatedTimeRange.read(replica).limitExpiryTime(windowStartMs),
-              attemptTimeSkew.limitExpiryTime(replica, windowStartMs));
-      replica.getEvaluator().expireOutcomes(Math.min(heldThroughMs, expiredThroughMs));
+      long heldThroughMs = outcomes.getTimeHeldAt(nowNs - TimeUnit.MILLISECONDS.toNanos(windowMs));
+      replica.getEvaluator().expireOutcomes(Math.min(heldThroughMs, windowStart.getTimeMs()));
     }
-  }
-
-  void resetFutureTimes(Replica leader) {
-    if (clock.isConfirmed()) {
-      leader.getEvaluator().resetFutureTimes(MAX_SKEW_MS);
-      long loggedTimeMs = leader.getState().getLoggedTimeMs();
-      long nowMs = clock.getTimeMs();
-      // An idle shard has not logged the time before the step, but clients have seen it.
-      long endMs =
-          Math.max(
-              loggedTimeMs - nowMs > MAX_SKEW_MS ? loggedTimeMs : 0, clock.getTimeBeforeStepMs());
-      // A longer step also repeats times whose outcomes have already expired.
-      if (endMs > nowMs && endMs - nowMs <= windowMs) {
-        new RepeatedTimeRange(nowMs - MAX_SKEW_MS, endMs + retryMarginMs)
-            .logRange(leader, windowMs + retryMarginMs + MAX_SKEW_MS);
-      }
-    }
-  }
-
-  private void startSteplessClock(Platform platform) {
-    long startTimeMs = clock.getTimeMs();
-    long startNs = platform.getMonotonicTimeNs();
-    steplessClockMs =
-        () -> startTimeMs + TimeUnit.NANOSECONDS.toMillis(platform.getMonotonicTimeNs() - startNs);
-  }
-
-  /**
-   * Returns the time against which retries are aged. Like expiry time it delays a forward step,
-   * which would otherwise refuse the new writes of clients that have not seen it. Unlike expiry
-   * time it includes the downtime of all nodes.
-   */
-  private long getRetryTimeMs() {
-    long limitMs = steplessClockMs.getAsLong();
-    return Math.max(clock.getExpiryTimeMs(), Math.min(clock.getMedianCappedTimeMs(), limitMs));
   }
 }

@@ -31,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 final class ShardWriteHandler {
   private static final long EXPIRY_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
 
+  /** Logged time that is further ahead of cluster time results from a clock error, and is reset. */
+  private static final long MAX_SKEW_MS = 2 * ClusterClock.TOLERANCE_MS;
+
   private final EngineLoop loop;
   private final ClusterClock clock;
   private final Mirrors mirrors;
@@ -44,6 +47,7 @@ final class ShardWriteHandler {
   ShardWriteHandler(
       EngineLoop loop,
       ClusterClock clock,
+      DeduplicationWindow window,
       Replicas replicas,
       WriteAdmission admission,
       Mirrors mirrors,
@@ -51,12 +55,27 @@ final class ShardWriteHandler {
     this.deletions = deletions;
     this.loop = loop;
     this.clock = clock;
-    window = new DeduplicationWindow(clock, loop.getSettings().get(Writes.DEDUPLICATION_WINDOW));
+    this.window = window;
     this.mirrors = mirrors;
     this.admission = admission;
     duplicateCounter = loop.getMeterRegistry().counter("raftgraph.write.duplicates");
-    loop.scheduleRepeating(
-        EXPIRY_INTERVAL_NS, () -> replicas.getAll().forEach(window::expireOutcomes));
+    loop.scheduleRepeating(EXPIRY_INTERVAL_NS, () -> updateTimes(replicas));
+  }
+
+  private void updateTimes(Replicas replicas) {
+    window.sampleClock();
+    for (Replica replica : replicas.getAll()) {
+      if (replica.isWritable()) {
+        resetFutureTime(replica);
+      }
+      window.expireOutcomes(replica);
+    }
+  }
+
+  private void resetFutureTime(Replica leader) {
+    if (clock.isConfirmed()) {
+      leader.getEvaluator().resetFutureTime(MAX_SKEW_MS);
+    }
   }
 
   void handleCall(Replica leader, Caller caller, WireReader request) {
@@ -96,9 +115,7 @@ final class ShardWriteHandler {
     }
     RequestIdentity identity = RequestIdentity.decode(request);
     boolean isIdReused = request.readBoolean();
-    boolean isAgeUnknown = request.readBoolean();
-    long firstAttemptTimeMs = request.readVarint();
-    long sentAttemptTimeMs = firstAttemptTimeMs + request.readVarint();
+    AttemptTime attemptTime = AttemptTime.decode(request);
     long deadlineNs = loop.getNowNs() + TimeUnit.MILLISECONDS.toNanos(request.readVarint());
     long writerId = request.readVarint();
     long writerEpoch = writerId == 0 ? 0 : request.readVarint();
@@ -106,18 +123,17 @@ final class ShardWriteHandler {
     MutationSummary summary = MutationSummary.read(mutations, mutation, leader.getState());
     MirrorSender sender = mirrors.getSender(leader);
 
-    window.extendForFutureAttempt(leader, isAgeUnknown ? 0 : sentAttemptTimeMs);
     RequestOutcome outcome = leader.getEvaluator().findOutcome(identity.key());
     if (outcome != null && outcome.identity().bodyHash() == identity.bodyHash()) {
       duplicateCounter.increment();
       // A fenced writer may still learn its outcome.
       var _ = WriterFences.acceptEpoch(leader, writerId, writerEpoch);
     } else if (outcome != null || isIdReused || hasRefusal(leader, identity)) {
-      refuseReusedId(leader, caller, identity, firstAttemptTimeMs, isAgeUnknown);
+      refuseReusedId(leader, caller, identity, attemptTime);
       return;
     } else {
-      window.resetFutureTimes(leader);
-      window.checkRetryAge(leader.getState(), firstAttemptTimeMs, isAgeUnknown);
+      resetFutureTime(leader);
+      window.checkAttemptTime(leader.getState(), attemptTime);
       admission.checkCapacity(leader, sender, summary);
       if (summary.deletesInEdges() && !isFlushed) {
         byte[] copy = Arrays.copyOfRange(request.array(), requestOffset, mutations.position());
@@ -128,6 +144,7 @@ final class ShardWriteHandler {
         refuseFencedWriter(leader, caller);
         return;
       }
+      window.retainNextOutcome(leader.getEvaluator(), attemptTime);
       // An in half that is restored after a deletion would recreate its vertex.
       boolean awaitsRepair = isFlushed && mirrors.getInboundFlush(leader).hasRepairingSource();
       outcome = awaitsRepair ? null : evaluateRequest(leader, identity, request);
@@ -150,14 +167,11 @@ final class ShardWriteHandler {
 
   /** Commits the refusal first, so that it also holds for an attempt whose claim was skipped. */
   private void refuseReusedId(
-      Replica leader,
-      Caller caller,
-      RequestIdentity identity,
-      long firstAttemptTimeMs,
-      boolean isAgeUnknown) {
+      Replica leader, Caller caller, RequestIdentity identity, AttemptTime attemptTime) {
     if (!hasRefusal(leader, identity)) {
-      window.checkRetryAge(leader.getState(), firstAttemptTimeMs, isAgeUnknown);
+      window.checkAttemptTime(leader.getState(), attemptTime);
       admission.checkOutcomeCapacity(leader);
+      window.retainNextOutcome(leader.getEvaluator(), attemptTime);
       leader
           .getEvaluator()
           .claimKey(

@@ -30,6 +30,7 @@ final class WriteCoordinator {
 
   private final EngineLoop loop;
   private final ClusterClock clock;
+  private final DeduplicationWindow window;
   private final RequestIdClaims claims;
   private final PauseGuard pauseGuard;
   private final long defaultTimeoutMs;
@@ -48,7 +49,9 @@ final class WriteCoordinator {
 
   private long inFlightBytes;
 
-  WriteCoordinator(EngineLoop loop, ClusterClock clock, ClusterCapacity capacity) {
+  WriteCoordinator(
+      EngineLoop loop, ClusterClock clock, DeduplicationWindow window, ClusterCapacity capacity) {
+    this.window = window;
     this.capacity = capacity;
     this.loop = loop;
     claims = new RequestIdClaims(loop);
@@ -74,9 +77,8 @@ final class WriteCoordinator {
 
     long timeoutMs =
         request.timeoutMs == 0 ? defaultTimeoutMs : Math.min(request.timeoutMs, MAX_TIMEOUT_MS);
-    long firstAttemptTimeMs = getFirstAttemptTimeMs();
-    boolean isAgeUnknown = request.firstAttemptTimeMs == 0 && !request.requestId.isEmpty();
-    if (isAgeUnknown) {
+    AttemptTime attemptTime = getAttemptTime();
+    if (attemptTime.source() == AttemptTime.Source.LATEST_ARRIVAL) {
       pauseGuard.checkWriteOfUnknownAge();
     }
 
@@ -85,9 +87,7 @@ final class WriteCoordinator {
     RequestIdentity identity = new RequestIdentity(key, bodyHash, loop.getRandom().nextInt());
     long timeoutNs = TimeUnit.MILLISECONDS.toNanos(timeoutMs);
     operation.setWriter(request.writerId, request.writerEpoch);
-    operation.setIdentity(identity, firstAttemptTimeMs, isAgeUnknown, loop.getNowNs() + timeoutNs);
-    operation.setAttemptTimeCorrection(
-        Math.max(0, request.firstAttemptTimeMs - firstAttemptTimeMs));
+    operation.setIdentity(identity, attemptTime, loop.getNowNs() + timeoutNs);
     if (request.isIdUnique || request.requestId.isEmpty()) {
       operation.callShards(false);
     } else {
@@ -115,12 +115,17 @@ final class WriteCoordinator {
     inFlightBytes -= operation.getByteCount() + REQUEST_OVERHEAD_BYTES;
   }
 
-  /** Returns 0 if neither the client nor this node knows cluster time. */
-  private long getFirstAttemptTimeMs() {
-    long nowMs = clock.getSynchronizedTimeMs();
-    return nowMs == 0 || request.firstAttemptTimeMs == 0
-        ? Math.max(nowMs, request.firstAttemptTimeMs)
-        : clock.convertPastTime(request.firstAttemptTimeMs, nowMs);
+  private AttemptTime getAttemptTime() {
+    if (request.firstAttemptTimeMs == 0) {
+      return new AttemptTime(
+          clock.getSynchronizedTimeMs(),
+          request.requestId.isEmpty()
+              ? AttemptTime.Source.ONLY_ARRIVAL
+              : AttemptTime.Source.LATEST_ARRIVAL);
+    }
+    return window.hasExpired(request.firstAttemptTimeMs)
+        ? AttemptTime.EXPIRED
+        : new AttemptTime(request.firstAttemptTimeMs, AttemptTime.Source.CLIENT);
   }
 
   private RequestKey createKey(RequestContext context) {

@@ -31,15 +31,13 @@ final class WriteOperation {
   private final ShardPart[] partsByMutation;
   private final Bookmark.Encoder bookmark = new Bookmark.Encoder();
   private @Nullable RequestIdentity identity;
-  private long firstAttemptTimeMs;
-  private long attemptTimeCorrectionMs;
+  private AttemptTime attemptTime = AttemptTime.EXPIRED;
   private long deadlineNs;
   private long writerId;
   private long writerEpoch;
   private int completedCount;
   private boolean isDuplicate;
   private boolean isIdReused;
-  private boolean isAgeUnknown;
   private MessageType callType = Writes.SHARD_WRITE;
 
   WriteOperation(WriteCoordinator coordinator, RequestContext context, int mutationCount) {
@@ -74,16 +72,9 @@ final class WriteOperation {
     this.writerEpoch = writerEpoch;
   }
 
-  /** Sets how much later than the converted time the client's {@code first_attempt_time_ms} is. */
-  void setAttemptTimeCorrection(long correctionMs) {
-    attemptTimeCorrectionMs = correctionMs;
-  }
-
-  void setIdentity(
-      RequestIdentity identity, long firstAttemptTimeMs, boolean isAgeUnknown, long deadlineNs) {
-    this.isAgeUnknown = isAgeUnknown;
+  void setIdentity(RequestIdentity identity, AttemptTime attemptTime, long deadlineNs) {
     this.identity = identity;
-    this.firstAttemptTimeMs = firstAttemptTimeMs;
+    this.attemptTime = attemptTime;
     this.deadlineNs = deadlineNs;
   }
 
@@ -128,9 +119,8 @@ final class WriteOperation {
   void writeCallHeader(WireWriter output) {
     requireNonNull(identity).encode(output);
     output.writeBoolean(isIdReused);
-    output.writeBoolean(isAgeUnknown);
+    attemptTime.encode(output);
     long remainingNs = Math.max(0, deadlineNs - coordinator.getLoop().getNowNs());
-    output.writeVarint(firstAttemptTimeMs).writeVarint(attemptTimeCorrectionMs);
     output.writeVarint(TimeUnit.NANOSECONDS.toMillis(remainingNs));
     output.writeVarint(writerId);
     if (writerId != 0) {
@@ -177,8 +167,13 @@ final class WriteOperation {
     }
     if (worstError == null) {
       respond();
+    } else if (isAnyApplied) {
+      context.fail(createPartialError(worstError));
+    } else if (worstError.getCode() == ErrorCode.OUTCOME_UNKNOWN
+        && attemptTime.equals(AttemptTime.EXPIRED)) {
+      context.fail(Errors.EXPIRED_ATTEMPT_REFUSAL);
     } else {
-      context.fail(isAnyApplied ? createPartialError(worstError) : worstError);
+      context.fail(worstError);
     }
   }
 

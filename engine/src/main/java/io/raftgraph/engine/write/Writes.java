@@ -56,11 +56,10 @@ public final class Writes {
           MemoryLimit.LIMIT);
 
   /**
-   * Request: {@code RequestIdentity}, whether another body has claimed the id, whether the age is
-   * unknown, the first attempt's time, the remaining milliseconds, the writer id and, unless that
-   * is 0, its epoch, then the mutations. Reply: whether it is a duplicate, the count of (shard,
-   * index) pairs for the bookmark, the pairs, then the results. An empty reply means that a vertex
-   * is being deleted.
+   * Request: {@code RequestIdentity}, whether another body has claimed the id, the {@link
+   * AttemptTime}, the remaining milliseconds, the writer id and, unless that is 0, its epoch, then
+   * the mutations. Reply: whether it is a duplicate, the count of (shard, index) pairs for the
+   * bookmark, the pairs, then the results. An empty reply means that a vertex is being deleted.
    */
   static final MessageType SHARD_WRITE = new MessageType(50);
 
@@ -82,7 +81,9 @@ public final class Writes {
             (leader, targets) ->
                 WriteAdmission.checkOutbox(
                     leader, mirrors.getSender(leader), targets, maxOutboxBytes));
-    WriteCoordinator coordinator = new WriteCoordinator(loop, clock, capacity);
+    DeduplicationWindow window =
+        new DeduplicationWindow(clock, loop.getSettings().get(DEDUPLICATION_WINDOW));
+    WriteCoordinator coordinator = new WriteCoordinator(loop, clock, window, capacity);
     loop.getEndpoints()
         .registerEncoded(
             WriteRequest.class,
@@ -92,7 +93,7 @@ public final class Writes {
     capacity.setMemoryCheck(memoryLimit::isExceeded);
     WriteAdmission admission = new WriteAdmission(loop.getSettings(), capacity, deletions);
     ShardWriteHandler writeHandler =
-        new ShardWriteHandler(loop, clock, replicas, admission, mirrors, deletions);
+        new ShardWriteHandler(loop, clock, window, replicas, admission, mirrors, deletions);
     ClaimHandler claimHandler = new ClaimHandler(admission, writeHandler);
     LeaderCalls.register(replicas, SHARD_WRITE, writeHandler::handleCall);
     LeaderCalls.register(replicas, ClaimHandler.CLAIM_ID, claimHandler::handleClaim);

@@ -6,14 +6,16 @@ import io.raftgraph.protocol.wire.MalformedDataException;
 public enum HiddenRecord {
   /** The results of a request, for deduplication. */
   OUTCOME(16),
-  /** Discards the outcomes logged up to a time. */
+  /** Sets the expiry watermark, and discards the outcomes whose time it has reached. */
   OUTCOME_EXPIRY(17),
   /** What a peer shard is known to have applied; trims the outbox for that shard. */
   MIRROR_PROGRESS(18),
   /** Sets or removes a system value. */
   SYSTEM_VALUE(19),
   /** Restarts the mirrors from a peer shard after either shard lost saved writes. */
-  MIRROR_RESET(20);
+  MIRROR_RESET(20),
+  /** Gives all later outcomes at least this time. */
+  OUTCOME_TIME(21);
 
   private static final HiddenRecord[] KINDS = values();
 

@@ -14,8 +14,8 @@ import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The outcomes of a shard's recent requests, in log order, with an index by {@link RequestKey}. Not
- * thread-safe.
+ * The outcomes of a shard's recent requests, in log order, with an index by {@link RequestKey}.
+ * Each outcome has a time, which is never less than that of the outcome before it. Not thread-safe.
  *
  * <pre>
  * snapshot section = groupCount:i32 (lastTimeMs:i64 endOffset:i64)* (length:i32 outcome)*
@@ -27,7 +27,7 @@ public final class OutcomeTable implements AutoCloseable {
   private static final int GROUP_INTERVAL_MS = 1000;
   private static final int ENCODED_GROUP_BYTES = 2 * Long.BYTES;
 
-  /** The outcomes of one interval of logged time, which expire together. */
+  /** The outcomes of one interval of time, which expire together. */
   private static final class Group {
     final long lastTimeMs;
     final long endPosition;
@@ -78,13 +78,12 @@ public final class OutcomeTable implements AutoCloseable {
   }
 
   /** Adds an encoded {@link RequestOutcome} whose key is not in the table. */
-  public void add(Slice outcome, long loggedTimeMs) {
-
+  public void add(Slice outcome, long timeMs) {
     records.append(lengthWriter.clear().writeInt(outcome.length()).array(), 0, Integer.BYTES);
     long position = records.getTail();
     records.append(outcome.array(), outcome.offset(), outcome.length());
     addToBatch(outcome.array(), outcome.offset(), position);
-    extendLastGroup(loggedTimeMs);
+    advanceTime(timeMs);
   }
 
   /** Adds outcomes of one {@link #getGroupNumber group}, each after its length as in a snapshot. */
@@ -92,12 +91,26 @@ public final class OutcomeTable implements AutoCloseable {
     long startPosition = records.getTail();
     records.append(outcomes.array(), outcomes.offset(), outcomes.length());
     indexRecords(startPosition);
-    extendLastGroup(lastTimeMs);
+    advanceTime(lastTimeMs);
   }
 
-  /** Outcomes whose logged times have the same number expire together. */
-  public static long getGroupNumber(long loggedTimeMs) {
-    return loggedTimeMs / GROUP_INTERVAL_MS;
+  /** Gives all later outcomes, and the earlier ones of the same group, at least {@code timeMs}. */
+  public void advanceTime(long timeMs) {
+    long latestTimeMs = Math.max(timeMs, getLatestTimeMs());
+    if (!groups.isEmpty() && getGroupNumber(getLatestTimeMs()) == getGroupNumber(latestTimeMs)) {
+      groups.removeLast();
+    }
+    groups.addLast(new Group(latestTimeMs, records.getTail()));
+  }
+
+  /** Returns 0 if everything has expired. */
+  public long getLatestTimeMs() {
+    return groups.isEmpty() ? 0 : groups.getLast().lastTimeMs;
+  }
+
+  /** Outcomes whose times have the same number expire together. */
+  public static long getGroupNumber(long timeMs) {
+    return timeMs / GROUP_INTERVAL_MS;
   }
 
   private void indexRecords(long startPosition) {
@@ -130,10 +143,9 @@ public final class OutcomeTable implements AutoCloseable {
   }
 
   /**
-   * Returns the logged time through which all outcomes existed at {@code timeNs}, by {@link
-   * #recordAge}.
+   * Returns the time through which all outcomes existed at {@code timeNs}, by {@link #recordAge}.
    */
-  public long getLoggedTimeAt(long timeNs) {
+  public long getTimeHeldAt(long timeNs) {
     long timeMs = Long.MIN_VALUE;
     for (Group group : groups) {
       if (group.presentSinceNs > timeNs) {
@@ -149,7 +161,7 @@ public final class OutcomeTable implements AutoCloseable {
     return !groups.isEmpty() && groups.getFirst().lastTimeMs <= timeMs;
   }
 
-  /** Discards outcomes logged at or before {@code timeMs}; those of its last second may remain. */
+  /** Discards outcomes with times up to {@code timeMs}; those of its last second may remain. */
   public void expireThrough(long timeMs) {
     while (canExpireThrough(timeMs)) {
       records.discardBefore(groups.removeFirst().endPosition);
@@ -221,15 +233,6 @@ public final class OutcomeTable implements AutoCloseable {
     if (unindexedLength == unindexed.length) {
       indexBatch();
     }
-  }
-
-  /** After a reset of logged time, the groups with later times join the new one. */
-  private void extendLastGroup(long loggedTimeMs) {
-    while (!groups.isEmpty()
-        && getGroupNumber(groups.getLast().lastTimeMs) >= getGroupNumber(loggedTimeMs)) {
-      groups.removeLast();
-    }
-    groups.addLast(new Group(loggedTimeMs, records.getTail()));
   }
 
   private void readGroups(DataInputStream input) throws IOException {

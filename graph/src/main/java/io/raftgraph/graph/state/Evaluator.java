@@ -55,6 +55,13 @@ public final class Evaluator {
   private final MutationEvaluator mutations;
   private final MirrorEvaluator mirrors;
   private long loggedTimeMs;
+
+  /** The latest time that {@link #advanceOutcomeTime} has logged. */
+  private long outcomeTimeMs;
+
+  /** The expiry watermark, including pending entries. */
+  private long expiredThroughMs;
+
   private long lastSystemValueVersion;
   private long proposedBytes;
 
@@ -66,6 +73,7 @@ public final class Evaluator {
     this.clusterTimeMs = clusterTimeMs;
     this.onEntryOpened = onEntryOpened;
     loggedTimeMs = state.getLoggedTimeMs();
+    expiredThroughMs = state.getOutcomesExpiredThroughMs();
     lastSystemValueVersion = state.getLastSystemValueVersion();
     changes = new PendingChanges(entry, state.getNextSequence());
     overrides = new OverrideState(this, state.getShard(), epoch);
@@ -181,23 +189,31 @@ public final class Evaluator {
     return claim.identity().bodyHash();
   }
 
-  /**
-   * Moves logged time back to cluster time if it is more than {@code maxSkewMs} ahead, and with it
-   * the time through which outcomes have expired.
-   */
-  public void resetFutureTimes(long maxSkewMs) {
-    if (hasOpenEntry() || loggedTimeMs - clusterTimeMs.getAsLong() <= maxSkewMs) {
-      return;
+  /** Moves logged time back to cluster time if it is more than {@code maxSkewMs} ahead. */
+  public void resetFutureTime(long maxSkewMs) {
+    if (!hasOpenEntry() && loggedTimeMs - clusterTimeMs.getAsLong() > maxSkewMs) {
+      loggedTimeMs = 0;
+      openEntry();
     }
-    loggedTimeMs = 0;
-    openEntry();
-    logOutcomeExpiry(Math.min(state.getOutcomesExpiredThroughMs(), loggedTimeMs - maxSkewMs));
   }
 
-  /** Logs the expiry of the outcomes that were logged through {@code timeMs}, if there are any. */
+  /**
+   * Keeps the next outcome until the expiry watermark reaches {@code timeMs}. If that needs a log
+   * record, the record covers {@code headroomMs} more.
+   */
+  public void advanceOutcomeTime(long timeMs, long headroomMs) {
+    openEntry();
+    if (timeMs > Math.max(loggedTimeMs, outcomeTimeMs)) {
+      outcomeTimeMs = timeMs + headroomMs;
+      logTime(HiddenRecord.OUTCOME_TIME, outcomeTimeMs);
+    }
+  }
+
+  /** Raises the expiry watermark to {@code timeMs} if that discards any outcome. */
   public void expireOutcomes(long timeMs) {
     if (state.getOutcomes().canExpireThrough(timeMs)) {
-      logOutcomeExpiry(timeMs);
+      expiredThroughMs = Math.max(expiredThroughMs, timeMs);
+      logTime(HiddenRecord.OUTCOME_EXPIRY, expiredThroughMs);
     }
   }
 
@@ -411,8 +427,8 @@ public final class Evaluator {
     overrides.discardStagedPuts();
   }
 
-  private void logOutcomeExpiry(long timeMs) {
-    beginRecord(HiddenRecord.OUTCOME_EXPIRY).writeLong(timeMs);
+  private void logTime(HiddenRecord kind, long timeMs) {
+    beginRecord(kind).writeLong(timeMs);
     entry.endRecord();
   }
 

@@ -142,7 +142,8 @@ public final class ShardState implements AutoCloseable {
     links.finishEntries(prepared.payloads);
     for (PreparedEntries.Effect effect : prepared.effects) {
       if (effect.kind() == HiddenRecord.OUTCOME) {
-        outcomes.addEncoded(effect.body(), effect.loggedTimeMs());
+        outcomes.addEncoded(
+            effect.body(), Math.max(effect.loggedTimeMs(), outcomesExpiredThroughMs));
       } else {
         applyHiddenRecord(effect.kind(), effect.body(), effect.loggedTimeMs());
       }
@@ -242,7 +243,7 @@ public final class ShardState implements AutoCloseable {
     return outcomes.getMemoryBytes();
   }
 
-  /** Returns the logged time through which outcomes may have been discarded. */
+  /** Returns the expiry watermark: the time through which outcomes may have been discarded. */
   public long getOutcomesExpiredThroughMs() {
     return outcomesExpiredThroughMs;
   }
@@ -386,17 +387,18 @@ public final class ShardState implements AutoCloseable {
     body.wrap(encoded.array(), encoded.offset(), encoded.length());
     switch (kind) {
       case OUTCOME -> {
-        outcomes.add(encoded, loggedTimeMs);
+        outcomes.add(encoded, Math.max(loggedTimeMs, outcomesExpiredThroughMs));
         if (evaluator != null) {
           evaluator.onOutcomeApplied();
         }
       }
       case OUTCOME_EXPIRY -> {
-        // The previous limit exceeds the entry's time only if logged time was reset.
+        // Only releases up to 0.3.0 logged a lower watermark, when they reset logged time.
         long minTimeMs = outcomesExpiredThroughMs > entryTimeMs ? 0 : outcomesExpiredThroughMs;
         outcomesExpiredThroughMs = Math.max(minTimeMs, body.readLong());
         outcomes.expireThrough(outcomesExpiredThroughMs);
       }
+      case OUTCOME_TIME -> outcomes.advanceTime(body.readLong());
       case MIRROR_PROGRESS ->
           links.recordProgress(body.readVarint32(), body.readVarint(), body.readVarint());
       case MIRROR_RESET -> getLink(body.readVarint32()).resetReceiving(body.readVarint());

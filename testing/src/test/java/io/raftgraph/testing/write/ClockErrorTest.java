@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.raftgraph.client.Mutations;
 import io.raftgraph.engine.retention.RetentionFloor;
 import io.raftgraph.graph.state.ShardState;
+import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.Change;
 import io.raftgraph.protocol.v1.EdgeTtl;
 import io.raftgraph.protocol.v1.Problem;
@@ -19,6 +20,7 @@ import io.raftgraph.protocol.v1.WriteResponse;
 import io.raftgraph.testing.ExpectedFailure;
 import io.raftgraph.testing.simulation.BlockingCluster;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -193,15 +195,10 @@ final class ClockErrorTest {
     writeFor(20, 1);
     restartNodes(restartedNodeCount);
 
-    cluster.runFor(Duration.ofMinutes(6));
-    assertThat(cluster.call(payment, WriteResponse.parser()).getDuplicate()).isTrue();
-    cluster.runFor(Duration.ofMinutes(2));
-    assertThatThrownBy(() -> cluster.call(payment, WriteResponse.parser()))
-        .hasMessageContaining("older than write.deduplication.window");
+    assertDuplicateAndThenRefused(payment, Duration.ofMinutes(8));
   }
 
   @Test
-  @ExpectedFailure("a step back by more than the window makes an expired retry look new")
   void retryIsRefusedWhenClusterTimeReachesItsFirstAttemptAgain() {
     cluster.runFor(RESTART_TIME);
     WriteRequest payment = sendStampedPayment();
@@ -218,10 +215,8 @@ final class ClockErrorTest {
     cluster.runFor(Duration.ofMinutes(4));
     setClockErrors(3, Duration.ofMinutes(-2));
     cluster.runFor(Duration.ofSeconds(70));
-    WriteRequest payment = sendStampedPayment();
-    cluster.runFor(Duration.ofMinutes(6));
 
-    assertThat(cluster.call(payment, WriteResponse.parser()).getDuplicate()).isTrue();
+    assertDuplicateAndThenRefused(sendStampedPayment(), Duration.ofMinutes(8));
   }
 
   @ParameterizedTest
@@ -233,13 +228,7 @@ final class ClockErrorTest {
     WriteRequest payment = sendStampedPayment();
     restartNodes(restartedNodeCount);
 
-    cluster.runFor(Duration.ofMinutes(6));
-    assertThat(cluster.call(payment, WriteResponse.parser()).getDuplicate()).isTrue();
-    // A client that is still ahead must not keep earlier outcomes for good.
-    sendStampedPayment("later", 0);
-    cluster.runFor(Duration.ofMinutes(2));
-    assertThatThrownBy(() -> cluster.call(payment, WriteResponse.parser()))
-        .hasMessageContaining("older than write.deduplication.window");
+    assertDuplicateAndThenRefused(payment, Duration.ofMinutes(8));
   }
 
   @Test
@@ -270,6 +259,34 @@ final class ClockErrorTest {
 
     assertThatThrownBy(() -> cluster.call(payment, WriteResponse.parser()))
         .hasMessageContaining("older than write.deduplication.window");
+  }
+
+  @Test
+  void attemptTimeThatIsOverOneWindowAheadIsRefused() {
+    cluster.runFor(RESTART_TIME);
+
+    assertThatThrownBy(() -> sendStampedPayment("far ahead", 360_000))
+        .hasMessageStartingWith("UNAVAILABLE: first_attempt_time_ms");
+    assertThat(cluster.getChanges(0)).isEmpty();
+  }
+
+  /** Resends {@code payment} every 5 s. It must be a duplicate for 4 minutes, and never applied. */
+  private void assertDuplicateAndThenRefused(WriteRequest payment, Duration duration) {
+    List<Boolean> refusals = new ArrayList<>();
+    for (int second = 0; second < duration.toSeconds(); second += 5) {
+      cluster.runFor(Duration.ofSeconds(5));
+      try {
+        assertThat(cluster.call(payment, WriteResponse.parser()).getDuplicate()).isTrue();
+        refusals.add(false);
+      } catch (RaftGraphException e) {
+        assertThat(e).hasMessageContaining("older than write.deduplication.window");
+        refusals.add(true);
+      }
+      // A client that is still ahead must not keep earlier outcomes for good.
+      sendStampedPayment("later-" + second, 0);
+    }
+    assertThat(refusals).isSorted().endsWith(true);
+    assertThat(refusals.indexOf(true)).isGreaterThan(240 / 5);
   }
 
   private WriteRequest sendStampedPayment() {
