@@ -10,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,10 @@ public final class SnapshotFiles {
         .filter(Matcher::matches)
         .map(name -> new SnapshotId(Long.parseLong(name.group(1)), Long.parseLong(name.group(2))))
         .toList();
+  }
+
+  public @Nullable SnapshotId findByIndex(long index) {
+    return list().stream().filter(id -> id.index() == index).findFirst().orElse(null);
   }
 
   public @Nullable SnapshotId getLatest() {
@@ -102,9 +107,13 @@ public final class SnapshotFiles {
     SegmentRecovery.deleteInstallMarker(fileSystem, directory);
   }
 
-  /** Deletes the snapshots that the durable snapshot {@code latest} supersedes. */
-  public void deleteBefore(SnapshotId latest) {
-    list().stream().filter(id -> id.index() < latest.index()).forEach(this::delete);
+  /**
+   * Deletes the snapshots before the durable snapshot {@code latest}, except {@code keptIndexes}.
+   */
+  public void deleteBefore(SnapshotId latest, Set<Long> keptIndexes) {
+    list().stream()
+        .filter(id -> id.index() < latest.index() && !keptIndexes.contains(id.index()))
+        .forEach(this::delete);
   }
 
   public void delete(SnapshotId id) {

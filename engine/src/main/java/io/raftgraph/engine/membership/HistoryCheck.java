@@ -4,6 +4,7 @@ import io.raftgraph.engine.retention.RetentionFloor;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.Messenger;
+import io.raftgraph.engine.shard.AppliedState;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.protocol.v1.ShardPlacement;
@@ -15,8 +16,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
 
 /**
- * Finds out when the destination of a move holds the retained log. It starts from a snapshot, so
- * removing the old replica earlier could delete the last copy of changes that tokens still name.
+ * Finds out when the destination of a move holds the retained log and the pinned snapshots. It
+ * starts from a snapshot, so removing the old replica earlier could delete the last copy of changes
+ * that tokens still name.
  */
 final class HistoryCheck {
   private static final MessageType QUERY = new MessageType(42);
@@ -62,12 +64,20 @@ final class HistoryCheck {
         });
   }
 
-  /** Returns whether {@code replica} holds every retained entry, without known damage. */
+  /**
+   * Returns whether {@code replica} holds every retained entry, without known damage, and every
+   * pinned snapshot that it can obtain.
+   */
   static boolean hasRetainedLog(Replica replica) {
     long floorIndex = RetentionFloor.read(replica.getState()).index();
     return !RetentionFloor.needsBackfill(replica)
+        && hasPinnedFiles(replica.getAppliedState())
         && replica.getLog().getCorruptRanges().stream()
             .allMatch(range -> range.end().index() < floorIndex);
+  }
+
+  private static boolean hasPinnedFiles(AppliedState applied) {
+    return applied.getSettledPinIndexes().containsAll(applied.listSupersededPinIndexes());
   }
 
   /** Asks the joining node of {@code placement} for a confirmation. */

@@ -6,7 +6,6 @@ import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.ReplicaListener;
 import io.raftgraph.engine.shard.Replicas;
-import io.raftgraph.engine.stream.SnapshotMoveGuard;
 import io.raftgraph.graph.state.SystemValue;
 import io.raftgraph.protocol.v1.ShardPlacement;
 import io.raftgraph.protocol.wire.WireReader;
@@ -33,7 +32,6 @@ final class MoveExecutor implements ReplicaListener {
 
   private static final long STEP_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  private final SnapshotMoveGuard snapshotGuard = new SnapshotMoveGuard();
   private final HistoryCheck historyCheck;
 
   private MoveExecutor(EngineLoop loop, Replicas replicas) {
@@ -61,10 +59,7 @@ final class MoveExecutor implements ReplicaListener {
   private void pollMove(Replica replica) {
     ShardPlacement placement = replica.getLoop().getTopology().getPlacement(replica.getShard());
     if (replica.isLeader() && placement.getJoiningNode() != placement.getLeavingNode()) {
-      snapshotGuard.runUnlessLastHolder(
-          replica,
-          placement.getLeavingNode(),
-          () -> historyCheck.queryDestination(replica.getShard(), placement));
+      historyCheck.queryDestination(replica.getShard(), placement);
     }
     runStep(replica);
   }

@@ -62,10 +62,7 @@ record Manifest(
     writePosition(end, output);
     writePosition(requested, output);
     writePositions(segmentStarts, output);
-    writePosition(snapshot == null ? null : snapshot.position(), output);
-    if (snapshot != null) {
-      output.writeBytes(snapshot.table().getEncoded());
-    }
+    writeSnapshot(snapshot, output);
     output.writeVarint(nextSequence).writeBoolean(hasQuarantinedEntry);
     writePositions(termBoundaries, output);
   }
@@ -97,7 +94,14 @@ record Manifest(
     return positions;
   }
 
-  private static @Nullable SnapshotOffer readSnapshot(WireReader input) {
+  static void writeSnapshot(@Nullable SnapshotOffer snapshot, WireWriter output) {
+    writePosition(snapshot == null ? null : snapshot.position(), output);
+    if (snapshot != null) {
+      output.writeBytes(snapshot.table().getEncoded());
+    }
+  }
+
+  static @Nullable SnapshotOffer readSnapshot(WireReader input) {
     LogPosition position = readPosition(input);
     return position == null
         ? null

@@ -16,13 +16,22 @@ import java.util.stream.IntStream;
  * chunk checksums tell which chunks it holds. Thread-safe; all methods block.
  */
 final class PartialSnapshot {
-  private static final String SUFFIX = ".partial";
+  /** For the snapshot that a repair installs. */
+  static final String INSTALL_SUFFIX = ".partial";
+
+  /** For the file of a pin, whose copy can overlap with a repair. */
+  static final String PINNED_SUFFIX = ".pinned-partial";
 
   private final FileSystem fileSystem;
   private final Manifest.SnapshotOffer snapshot;
   private final String path;
+  private final String suffix;
+  private final String partialPath;
 
-  PartialSnapshot(FileSystem fileSystem, String path, Manifest.SnapshotOffer snapshot) {
+  PartialSnapshot(
+      FileSystem fileSystem, String path, String suffix, Manifest.SnapshotOffer snapshot) {
+    this.suffix = suffix;
+    this.partialPath = path + suffix;
     this.fileSystem = fileSystem;
     this.path = path;
     this.snapshot = snapshot;
@@ -30,21 +39,22 @@ final class PartialSnapshot {
 
   /** Returns {@code chunk} from an incomplete copy of the snapshot {@code path}, or no bytes. */
   static byte[] readChunk(FileSystem fileSystem, String path, SnapshotChunk chunk) {
-    if (!fileSystem.exists(path + SUFFIX)) {
+    String partialPath = path + INSTALL_SUFFIX;
+    if (!fileSystem.exists(partialPath)) {
       return new byte[0];
     }
-    try (StorageFile file = fileSystem.open(path + SUFFIX, FileSystem.OpenMode.READ)) {
+    try (StorageFile file = fileSystem.open(partialPath, FileSystem.OpenMode.READ)) {
       return chunk.readVerified(file);
     }
   }
 
   /**
-   * Deletes the incomplete copies in {@code directory}, except that of the snapshot {@code
-   * keptPath}.
+   * Deletes the incomplete copies with {@code suffix} in {@code directory}, except that of the
+   * snapshot {@code keptPath}.
    */
-  static void deleteAll(FileSystem fileSystem, String directory, String keptPath) {
+  static void deleteAll(FileSystem fileSystem, String directory, String suffix, String keptPath) {
     for (String name : fileSystem.list(directory)) {
-      if (name.endsWith(SUFFIX) && !(directory + "/" + name).equals(keptPath + SUFFIX)) {
+      if (name.endsWith(suffix) && !(directory + "/" + name).equals(keptPath + suffix)) {
         fileSystem.delete(directory + "/" + name);
       }
     }
@@ -57,8 +67,8 @@ final class PartialSnapshot {
    */
   List<SnapshotChunk> findMissingChunks() {
     fileSystem.createDirectories(FileSystem.getParent(path));
-    deleteAll(fileSystem, FileSystem.getParent(path), path);
-    try (StorageFile file = fileSystem.open(path + SUFFIX, FileSystem.OpenMode.WRITE)) {
+    deleteAll(fileSystem, FileSystem.getParent(path), suffix, path);
+    try (StorageFile file = fileSystem.open(partialPath, FileSystem.OpenMode.WRITE)) {
       long requiredBytes = snapshot.table().getContentLength() - file.getSize();
       long freeBytes = fileSystem.getFreeBytes();
       if (requiredBytes > freeBytes) {
@@ -76,7 +86,7 @@ final class PartialSnapshot {
   }
 
   void writeChunk(SnapshotChunk chunk, ByteBuffer content) {
-    try (StorageFile file = fileSystem.open(path + SUFFIX, FileSystem.OpenMode.WRITE)) {
+    try (StorageFile file = fileSystem.open(partialPath, FileSystem.OpenMode.WRITE)) {
       file.write(chunk.offset(), content);
       if ((chunk.offset() + chunk.length()) % ChecksummedFileWriter.SYNC_INTERVAL_BYTES == 0) {
         syncOrDelete(file);
@@ -87,12 +97,12 @@ final class PartialSnapshot {
   /** Makes the complete copy durable under the snapshot's name. */
   void commit() {
     ChunkTable table = snapshot.table();
-    try (StorageFile file = fileSystem.open(path + SUFFIX, FileSystem.OpenMode.WRITE)) {
+    try (StorageFile file = fileSystem.open(partialPath, FileSystem.OpenMode.WRITE)) {
       file.truncate(table.getContentLength());
       file.write(table.getContentLength(), ByteBuffer.wrap(table.getEncoded()));
       syncOrDelete(file);
     }
-    fileSystem.rename(path + SUFFIX, path);
+    fileSystem.rename(partialPath, path);
     fileSystem.syncDirectory(FileSystem.getParent(path));
   }
 
@@ -101,7 +111,7 @@ final class PartialSnapshot {
     try {
       file.sync();
     } catch (UncheckedIOException e) {
-      fileSystem.delete(path + SUFFIX);
+      fileSystem.delete(partialPath);
       throw e;
     }
   }

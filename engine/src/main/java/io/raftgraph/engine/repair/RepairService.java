@@ -18,6 +18,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -29,10 +30,13 @@ public final class RepairService implements ReplicaListener {
 
   private static final long PROGRESS_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  private static final long PINNED_FILE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
   private final EngineLoop loop;
   private final RepairBudgets budgets;
   private final CopyBackoff backoff;
   private final Map<Integer, SourceWindow> windowsByNode = new HashMap<>();
+  private final Map<Integer, PinnedFileRestorer> restorersByShard = new TreeMap<>();
   private final List<RepairSession> waiting = new ArrayList<>();
   private final List<RepairSession> running = new ArrayList<>();
 
@@ -42,6 +46,9 @@ public final class RepairService implements ReplicaListener {
     this.backoff = new CopyBackoff(loop);
     loop.scheduleRepeating(
         PROGRESS_INTERVAL_NS, () -> running.forEach(RepairSession::publishProgress));
+    loop.scheduleRepeating(
+        PINNED_FILE_INTERVAL_NS,
+        () -> restorersByShard.values().forEach(PinnedFileRestorer::reconcileFiles));
   }
 
   /**
@@ -84,6 +91,21 @@ public final class RepairService implements ReplicaListener {
           .start();
     }
     return replica -> sourcesByLoop.get(replica.getLoop().getIndex()).getPinnedIndex(replica);
+  }
+
+  @Override
+  public void onOpened(Replica replica) {
+    restorersByShard.put(
+        replica.getShard(),
+        new PinnedFileRestorer(
+            replica,
+            () ->
+                new SourceSet(Receiver.of(replica), List.of(), budgets.backfill, this::getWindow)));
+  }
+
+  @Override
+  public void onClosed(Replica replica) {
+    restorersByShard.remove(replica.getShard());
   }
 
   @Override

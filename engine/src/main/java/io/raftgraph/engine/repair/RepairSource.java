@@ -13,8 +13,10 @@ import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.raft.HistoryEpochs;
 import io.raftgraph.storage.ShardLog;
+import io.raftgraph.storage.SnapshotFiles;
 import io.raftgraph.storage.SnapshotId;
 import io.raftgraph.storage.file.ChunkTable;
+import io.raftgraph.storage.file.CorruptFileException;
 import io.raftgraph.storage.file.FileSystem;
 import io.raftgraph.storage.file.StorageFile;
 import io.raftgraph.storage.segment.LogPosition;
@@ -23,6 +25,7 @@ import io.raftgraph.storage.segment.SegmentRange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
@@ -39,6 +42,8 @@ public final class RepairSource implements ReplicaListener {
   static final MessageType GET_MANIFEST = new MessageType(120);
   static final MessageType READ_RECORDS = new MessageType(121, true);
   static final MessageType READ_SNAPSHOT_CHUNK = new MessageType(122, true);
+  static final MessageType OFFER_PINNED_FILE = new MessageType(185);
+  static final MessageType READ_PINNED_CHUNK = new MessageType(186, true);
 
   /** A request that waits longer is refused, well before it times out. */
   private static final long MAX_QUEUE_TIME_NS = TimeUnit.SECONDS.toNanos(1);
@@ -64,6 +69,8 @@ public final class RepairSource implements ReplicaListener {
     replicas.registerCallHandler(GET_MANIFEST, this::sendManifest);
     replicas.registerCallHandler(READ_RECORDS, this::sendRecords);
     replicas.registerCallHandler(READ_SNAPSHOT_CHUNK, this::sendSnapshotChunk);
+    replicas.registerCallHandler(OFFER_PINNED_FILE, this::offerPinnedFile);
+    replicas.registerCallHandler(READ_PINNED_CHUNK, this::sendPinnedChunk);
     replicas.addListener(this);
     loop.scheduleRepeating(
         TimeUnit.SECONDS.toNanos(1),
@@ -262,6 +269,65 @@ public final class RepairSource implements ReplicaListener {
             }
           }
         });
+  }
+
+  private void offerPinnedFile(Replica replica, Caller caller, WireReader request) {
+    long index = request.readVarint();
+    boolean isPending = replica.getAppliedState().getSnapshotId().index() < index;
+    SnapshotFiles files = replica.getShardLog().getSnapshots();
+    replica
+        .getFileTasks()
+        .run(
+            () -> new PinnedFileOffer(loop.getNodeId(), readOffer(files, index), isPending),
+            offer -> offer.write(caller.reply()),
+            failure -> {
+              if (failure instanceof CorruptFileException) {
+                discardDamagedFile(replica, index);
+              }
+              caller.redirect();
+            });
+  }
+
+  private Manifest.@Nullable SnapshotOffer readOffer(SnapshotFiles files, long index) {
+    SnapshotId id = files.findByIndex(index);
+    if (id == null) {
+      return null;
+    }
+    try (StorageFile file = fileSystem.open(files.getPath(id), FileSystem.OpenMode.READ)) {
+      return new Manifest.SnapshotOffer(
+          new LogPosition(id.index(), id.term(), 0, 0), ChunkTable.read(files.getPath(id), file));
+    }
+  }
+
+  /** The stream's pin keeps the file, so the transfer needs no {@link TransferPins}. */
+  private void sendPinnedChunk(Replica replica, Caller caller, WireReader request) {
+    SnapshotChunk chunk = SnapshotChunk.read(request);
+    String path = replica.getShardLog().getSnapshots().getPath(chunk.id());
+    sendContent(
+        replica,
+        caller,
+        request,
+        chunk.length(),
+        () -> {
+          try (StorageFile file = fileSystem.open(path, FileSystem.OpenMode.READ)) {
+            byte[] content = chunk.readVerified(file);
+            if (content.length == 0) {
+              loop.execute(() -> discardDamagedFile(replica, chunk.id().index()));
+            }
+            return content;
+          }
+        });
+  }
+
+  private void discardDamagedFile(Replica replica, long index) {
+    if (index < replica.getAppliedState().getSnapshotId().index()) {
+      SnapshotFiles files = replica.getShardLog().getSnapshots();
+      Runnable deletion =
+          () -> Optional.ofNullable(files.findByIndex(index)).ifPresent(files::delete);
+      replica.getFileTasks().execute(deletion, () -> {}, _ -> {});
+    } else {
+      scrubber.verifySnapshotNow(replica);
+    }
   }
 
   private void sendContent(

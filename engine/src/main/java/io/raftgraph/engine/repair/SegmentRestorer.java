@@ -194,6 +194,7 @@ final class SegmentRestorer implements ReplicaListener {
     PartialSnapshot.deleteAll(
         loop.getNode().getPlatform().getFileSystem(),
         ShardLog.getDirectory(replica.getShard()),
+        PartialSnapshot.INSTALL_SUFFIX,
         "");
     replica.getShardLog().deleteQuarantinedFiles();
   }

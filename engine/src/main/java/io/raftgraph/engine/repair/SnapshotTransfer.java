@@ -2,16 +2,13 @@ package io.raftgraph.engine.repair;
 
 import io.raftgraph.engine.runtime.Platform;
 import io.raftgraph.engine.shard.AppliedState;
+import io.raftgraph.engine.shard.PinnedCheckpoints;
 import io.raftgraph.storage.ShardLog;
-import io.raftgraph.storage.file.CorruptFileException;
-import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,7 +18,7 @@ import org.slf4j.LoggerFactory;
  * <p>Renaming the file is the commit point: after a crash, recovery restarts the log at the latest
  * snapshot. Term and vote are in the WAL and stay as they are.
  */
-final class SnapshotTransfer {
+final class SnapshotTransfer implements SnapshotCopy.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotTransfer.class);
 
   private final Receiver receiver;
@@ -33,10 +30,6 @@ final class SnapshotTransfer {
   private final PartialSnapshot file;
   private final Consumer<Optional<AppliedState>> onFinished;
   private final Consumer<Exception> onLocalFailure;
-  private final ArrayDeque<SnapshotChunk> missingChunks = new ArrayDeque<>();
-  private int pendingCount;
-  private boolean hasFailed;
-  private @Nullable Exception writeFailure;
 
   /**
    * Prepares the transfer.
@@ -62,6 +55,7 @@ final class SnapshotTransfer {
         new PartialSnapshot(
             platform.getFileSystem(),
             receiver.log().getSnapshots().getPath(snapshot.getId()),
+            PartialSnapshot.INSTALL_SUFFIX,
             snapshot);
     this.onLocalFailure = onLocalFailure;
     this.onFinished = onFinished;
@@ -69,73 +63,27 @@ final class SnapshotTransfer {
 
   /** {@code onResumed} is told the bytes that an earlier attempt has already copied. */
   void start(LongConsumer onResumed) {
-    receiver
-        .tasks()
-        .run(
-            file::findMissingChunks,
-            chunks -> {
-              missingChunks.addAll(chunks);
-              onResumed.accept(
-                  snapshot.table().getContentLength()
-                      - chunks.stream().mapToLong(SnapshotChunk::length).sum());
-              continueTransfer();
-            },
-            this::fail);
+    new SnapshotCopy(receiver.tasks(), sources, RepairSource.READ_SNAPSHOT_CHUNK, file, this)
+        .start(
+            missingChunks ->
+                onResumed.accept(
+                    snapshot.table().getContentLength()
+                        - missingChunks.stream().mapToLong(SnapshotChunk::length).sum()));
   }
 
-  private void continueTransfer() {
-    while (!hasFailed && !missingChunks.isEmpty() && pendingCount < SourceSet.WINDOW_SIZE) {
-      pendingCount++;
-      copyChunk(missingChunks.remove());
-    }
-    if (pendingCount > 0) {
-      return;
-    }
-    if (writeFailure != null) {
-      fail(writeFailure);
-    } else if (hasFailed) {
-      onFinished.accept(Optional.empty());
-    } else {
-      int shardCount = receiver.loop().getTopology().getShardCount();
-      afterCheckpoint.execute(
-          () ->
-              receiver
-                  .tasks()
-                  .run(() -> installFiles(shardCount), this::completeTransfer, this::fail));
-    }
+  @Override
+  public void onCopied() {
+    int shardCount = receiver.loop().getTopology().getShardCount();
+    afterCheckpoint.execute(
+        () ->
+            receiver
+                .tasks()
+                .run(() -> installFiles(shardCount), this::completeTransfer, this::onLocalFailure));
   }
 
-  private void copyChunk(SnapshotChunk chunk) {
-    sources.fetch(
-        new SourceSet.Request<ByteBuffer>(
-            RepairSource.READ_SNAPSHOT_CHUNK,
-            chunk.length(),
-            chunk::write,
-            byte[]::new,
-            content -> {
-              if (!chunk.matches(content)) {
-                throw new CorruptFileException(
-                    "of a peer", "checksum mismatch at offset " + chunk.offset());
-              }
-              return content;
-            },
-            content ->
-                receiver
-                    .tasks()
-                    .execute(
-                        () -> file.writeChunk(chunk, content),
-                        () -> finishChunk(true),
-                        cause -> {
-                          writeFailure = cause;
-                          finishChunk(false);
-                        }),
-            () -> finishChunk(false)));
-  }
-
-  private void finishChunk(boolean isWritten) {
-    pendingCount--;
-    hasFailed |= !isWritten;
-    continueTransfer();
+  @Override
+  public void onSourcesUnavailable() {
+    onFinished.accept(Optional.empty());
   }
 
   private AppliedState installFiles(int shardCount) {
@@ -156,7 +104,8 @@ final class SnapshotTransfer {
     try {
       log.getSegments().reset(snapshot.position());
       log.getSnapshots().finishInstall();
-      log.getSnapshots().deleteBefore(snapshot.getId());
+      log.getSnapshots()
+          .deleteBefore(snapshot.getId(), PinnedCheckpoints.listIndexes(state.getState()));
     } catch (RuntimeException e) {
       // The files no longer match the replica's state; recovery reconciles them.
       state.close();
@@ -176,7 +125,8 @@ final class SnapshotTransfer {
     onFinished.accept(Optional.of(state));
   }
 
-  private void fail(Exception cause) {
+  @Override
+  public void onLocalFailure(Exception cause) {
     onLocalFailure.accept(cause);
     onFinished.accept(Optional.empty());
   }

@@ -70,11 +70,11 @@ final class SourceSet {
     long backoffUntilNs;
     long receivedBytes;
 
-    Source(Manifest manifest, SourceWindow window) {
+    Source(int nodeId, boolean wasLeader, long writeRate, SourceWindow window) {
+      this.nodeId = nodeId;
+      this.wasLeader = wasLeader;
+      this.writeRate = writeRate;
       this.window = window;
-      nodeId = manifest.nodeId();
-      wasLeader = manifest.isLeader();
-      writeRate = manifest.writeRate();
     }
   }
 
@@ -100,8 +100,12 @@ final class SourceSet {
   }
 
   void addSource(Manifest manifest) {
-    if (sources.stream().noneMatch(source -> source.nodeId == manifest.nodeId())) {
-      sources.add(new Source(manifest, getWindow.apply(manifest.nodeId())));
+    addSource(manifest.nodeId(), manifest.isLeader(), manifest.writeRate());
+  }
+
+  void addSource(int nodeId, boolean isLeader, long writeRate) {
+    if (sources.stream().noneMatch(source -> source.nodeId == nodeId)) {
+      sources.add(new Source(nodeId, isLeader, writeRate, getWindow.apply(nodeId)));
     }
   }
 

@@ -2,6 +2,7 @@ package io.raftgraph.engine.retention;
 
 import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.shard.PinnedCheckpoints;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.graph.log.EntryReader;
 import io.raftgraph.graph.state.SystemValue;
@@ -18,14 +19,15 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Moves the retention floor of a shard while the replica leads it. Owned by the replica's loop. */
 final class FloorAdvancer {
+  private static final Logger LOG = LoggerFactory.getLogger(FloorAdvancer.class);
+
   /** A pin's value starts with the first index that it needs and its expiry in cluster time. */
   private static final String PIN_PREFIX = "pin/";
-
-  /** These pins hold until a leader deletes them, because an outage prevents their renewal. */
-  private static final String SNAPSHOT_PIN_PREFIX = PIN_PREFIX + "snapshot/";
 
   /** Holds a deletion time that follows all entries whose logged time may be too early. */
   private static final String UNRELIABLE_TIMES_KEY = "retention/unreliable-times";
@@ -112,11 +114,32 @@ final class FloorAdvancer {
     for (Map.Entry<String, SystemValue> pin : pins.entrySet()) {
       WireReader input = new WireReader(pin.getValue().bytes());
       long index = input.readLong();
-      if (input.readLong() > timeMs || pin.getKey().startsWith(SNAPSHOT_PIN_PREFIX)) {
+      if (input.readLong() > timeMs || pin.getKey().startsWith(PinnedCheckpoints.KEY_PREFIX)) {
         pinnedIndex = Math.min(pinnedIndex, index);
       }
     }
     return pinnedIndex;
+  }
+
+  /**
+   * Ends the snapshots that keep the log above {@code sizeBytes}, so that a full disk takes writes
+   * again. Their readers may have been killed.
+   */
+  void deleteSnapshotPinsAtFloor(long sizeBytes) {
+    long floorIndex = RetentionFloor.read(replica.getState()).index();
+    boolean exceedsSize =
+        log.getSegmentRanges().stream()
+            .anyMatch(
+                range ->
+                    range.end().index() >= floorIndex
+                        && log.getEnd().offset() - range.end().offset() >= sizeBytes);
+    if (exceedsSize
+        && replica.isWritable()
+        && PinnedCheckpoints.deletePins(replica, index -> index <= floorIndex)) {
+      LOG.warn(
+          "Ended a snapshot of shard {}, because the log after it has filled a disk; its readers must start again",
+          replica.getShard());
+    }
   }
 
   /**

@@ -226,6 +226,9 @@ public final class RetentionService implements ReplicaListener {
         long sizeBytes =
             policy.getSizeBytes() == RetentionSettings.AUTO ? autoSizeBytes : policy.getSizeBytes();
         retention.advancer().advanceFloor(timeMs, policy, sizeBytes);
+        if (spareBytes <= 0) {
+          retention.advancer().deleteSnapshotPinsAtFloor(sizeBytes);
+        }
       }
       retention
           .cleaner()

@@ -16,6 +16,11 @@ import io.raftgraph.storage.segment.LogEntry;
 import io.raftgraph.storage.segment.LogPosition;
 import io.raftgraph.storage.segment.SegmentLog;
 import java.lang.foreign.Arena;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.Set;
+import java.util.SortedSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +40,11 @@ public final class AppliedState implements AutoCloseable {
   private long index;
   private long term;
   private Configuration configuration;
-  private @Nullable Checkpoint pendingCheckpoint;
+
+  /** Oldest first. All but the last are {@link PinnedCheckpoints}. */
+  private final ArrayDeque<Checkpoint> pendingCheckpoints = new ArrayDeque<>();
+
+  private final Set<Long> settledPinIndexes = new HashSet<>();
 
   // The index at the end of the last update, written under the lock of the graph.
   private volatile long sharedIndex;
@@ -102,7 +111,8 @@ public final class AppliedState implements AutoCloseable {
     }
   }
 
-  static Snapshot mapSnapshot(Platform platform, ShardLog log, SnapshotId id) {
+  /** Maps and verifies the snapshot file {@code id}. Blocks. */
+  public static Snapshot mapSnapshot(Platform platform, ShardLog log, SnapshotId id) {
     return mapSnapshot(platform, log, id, false);
   }
 
@@ -215,20 +225,34 @@ public final class AppliedState implements AutoCloseable {
     }
   }
 
+  /** Returns the indexes of the {@link PinnedCheckpoints} that precede the mapped snapshot. */
+  public SortedSet<Long> listSupersededPinIndexes() {
+    return PinnedCheckpoints.listIndexes(state).headSet(snapshotId.index());
+  }
+
+  /**
+   * Returns the mutable subset of {@link #listSupersededPinIndexes} whose files this replica holds,
+   * or no reachable replica does.
+   */
+  public Set<Long> getSettledPinIndexes() {
+    return settledPinIndexes;
+  }
+
   boolean hasPendingCheckpoint() {
-    return pendingCheckpoint != null;
+    return !pendingCheckpoints.isEmpty();
   }
 
-  /** Returns what {@link #takePendingCheckpoint} would, without taking it. */
-  public @Nullable Checkpoint getPendingCheckpoint() {
-    return pendingCheckpoint;
+  /** Returns the checkpoint at {@code checkpointIndex}, unless it was taken or discarded. */
+  public @Nullable Checkpoint findPendingCheckpoint(long checkpointIndex) {
+    return pendingCheckpoints.stream()
+        .filter(checkpoint -> checkpoint.id().index() == checkpointIndex)
+        .findFirst()
+        .orElse(null);
   }
 
-  /** Returns the latest checkpoint that was not yet taken. The caller closes its frozen state. */
+  /** Returns the next checkpoint to write. The caller closes its frozen state. */
   @Nullable Checkpoint takePendingCheckpoint() {
-    Checkpoint checkpoint = pendingCheckpoint;
-    pendingCheckpoint = null;
-    return checkpoint;
+    return pendingCheckpoints.poll();
   }
 
   void install(Checkpoint checkpoint, Snapshot snapshot) {
@@ -238,7 +262,7 @@ public final class AppliedState implements AutoCloseable {
 
   @Override
   public void close() {
-    discardPendingCheckpoint();
+    discardPendingCheckpoints(Set.of());
     state.close();
   }
 
@@ -253,18 +277,21 @@ public final class AppliedState implements AutoCloseable {
     }
   }
 
-  /** Makes the present state the pending checkpoint. */
+  /** Makes the present state a pending checkpoint, which replaces those without a pin. */
   void freeze() {
-    discardPendingCheckpoint();
-    pendingCheckpoint =
+    discardPendingCheckpoints(PinnedCheckpoints.listIndexes(state).headSet(index));
+    pendingCheckpoints.add(
         new Checkpoint(
-            new SnapshotId(index, term), state.getNextSequence(), configuration, state.freeze());
+            new SnapshotId(index, term), state.getNextSequence(), configuration, state.freeze()));
   }
 
-  private void discardPendingCheckpoint() {
-    Checkpoint checkpoint = takePendingCheckpoint();
-    if (checkpoint != null) {
-      checkpoint.frozenState().close();
+  private void discardPendingCheckpoints(Set<Long> keptIndexes) {
+    for (Iterator<Checkpoint> iterator = pendingCheckpoints.iterator(); iterator.hasNext(); ) {
+      Checkpoint checkpoint = iterator.next();
+      if (!keptIndexes.contains(checkpoint.id().index())) {
+        iterator.remove();
+        checkpoint.frozenState().close();
+      }
     }
   }
 }

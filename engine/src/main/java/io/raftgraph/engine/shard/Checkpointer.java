@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
@@ -33,9 +34,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Requests and writes the checkpoints of one replica.
  *
- * <p>The steps are: sync the segments, write and rename the snapshot, delete older snapshots. After
- * a crash, recovery maps the latest complete snapshot, and replaying the marker repeats an
- * interrupted checkpoint.
+ * <p>The steps are: sync the segments, write and rename the snapshot, delete the older snapshots
+ * that are not {@link PinnedCheckpoints}. After a crash, recovery maps the latest complete
+ * snapshot, and replaying the marker repeats an interrupted checkpoint.
  */
 final class Checkpointer {
   private static final Logger LOG = LoggerFactory.getLogger(Checkpointer.class);
@@ -205,12 +206,13 @@ final class Checkpointer {
     AtomicBoolean isCancelled = new AtomicBoolean();
     runningCancellation = isCancelled;
     SnapshotId previousId = replica.getAppliedState().getSnapshotId();
+    Set<Long> pinnedIndexes = PinnedCheckpoints.listIndexes(replica.getState());
     Snapshot previous = replica.getState().getGraph().getSnapshot().retain();
     loop.runInBackground(
         Platform.Pool.BULK,
         () -> {
           try {
-            return write(checkpoint, previousId, previous, isCancelled);
+            return write(checkpoint, previousId, previous, pinnedIndexes, isCancelled);
           } finally {
             previous.release();
           }
@@ -246,7 +248,11 @@ final class Checkpointer {
   }
 
   private @Nullable Checkpoint takeCheckpoint() {
-    if (replica.getAppliedState().hasPendingCheckpoint()) {
+    boolean isFailedPinned =
+        failedCheckpoint != null
+            && PinnedCheckpoints.listIndexes(replica.getState())
+                .contains(failedCheckpoint.id().index());
+    if (replica.getAppliedState().hasPendingCheckpoint() && !isFailedPinned) {
       discardFailedCheckpoint();
       return replica.getAppliedState().takePendingCheckpoint();
     }
@@ -256,7 +262,11 @@ final class Checkpointer {
   }
 
   private Optional<Snapshot> write(
-      Checkpoint checkpoint, SnapshotId previousId, Snapshot previous, AtomicBoolean isCancelled)
+      Checkpoint checkpoint,
+      SnapshotId previousId,
+      Snapshot previous,
+      Set<Long> pinnedIndexes,
+      AtomicBoolean isCancelled)
       throws IOException {
     ShardLog log = replica.getShardLog();
     recycler.reuseFile(
@@ -265,15 +275,12 @@ final class Checkpointer {
     if (!checkpoint.write(platform.getFileSystem(), log, queue, isCancelled::get)) {
       return Optional.empty();
     }
-    if (previousId.index() < checkpoint.id().index()) {
+    if (previousId.index() < checkpoint.id().index()
+        && !pinnedIndexes.contains(previousId.index())) {
       recycler.retireFile(log.getSnapshots().getPath(previousId), previous);
     }
     Snapshot snapshot = AppliedState.mapSnapshot(platform, log, checkpoint.id());
-    for (SnapshotId id : log.getSnapshots().list()) {
-      if (id.index() < checkpoint.id().index()) {
-        log.getSnapshots().delete(id);
-      }
-    }
+    log.getSnapshots().deleteBefore(checkpoint.id(), pinnedIndexes);
     return Optional.of(snapshot);
   }
 

@@ -18,6 +18,7 @@ import io.raftgraph.protocol.v1.SnapshotRow;
 import io.raftgraph.protocol.v1.StreamBatch;
 import io.raftgraph.protocol.wire.MalformedDataException;
 import io.raftgraph.protocol.wire.WireWriter;
+import io.raftgraph.storage.file.CorruptFileException;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -36,11 +37,14 @@ final class SnapshotFetch implements HistoryReader.Read {
   private final FetchOptions options;
   private final SnapshotCursor start;
   private final SnapshotView view;
+  private final Runnable onDamage;
   private final GraphView graph;
   private final WireWriter output = new WireWriter();
   private ResumeToken position;
 
-  private SnapshotFetch(EngineLoop loop, Caller caller, FetchRequest request, SnapshotView view) {
+  private SnapshotFetch(
+      EngineLoop loop, Caller caller, FetchRequest request, SnapshotView view, Runnable onDamage) {
+    this.onDamage = onDamage;
     this.loop = loop;
     this.caller = caller;
     this.request = request;
@@ -75,6 +79,9 @@ final class SnapshotFetch implements HistoryReader.Read {
             () -> {
               if (replica.getHistoryId() != request.position().historyId()) {
                 redirectFetch(replica, caller);
+              } else if (!options.group().isEmpty()
+                  && GroupPositions.isFenced(replica, options.group(), options.epoch())) {
+                caller.fail(StreamErrors.createFencedError(replica.getShard(), options.epoch()));
               } else if (lacksPin.getAsBoolean()) {
                 caller.fail(
                     StreamErrors.createExpiredError(
@@ -101,9 +108,12 @@ final class SnapshotFetch implements HistoryReader.Read {
         caller.fail(SnapshotCursor.createInvalidError().getDetail());
         return;
       }
-      history.submitRead(new SnapshotFetch(replica.getLoop(), caller, request, view));
-    } else if (replica.isLeader()) {
-      LostSnapshotCheck.start(replica, caller, request, () -> redirectFetch(replica, caller));
+      if (!request.options().isProbe()) {
+        views.getReads().recordRead(replica.getShard(), SnapshotPin.getId(request.position()));
+      }
+      history.submitRead(
+          new SnapshotFetch(
+              replica.getLoop(), caller, request, view, () -> views.discardView(replica, view)));
     } else {
       redirectFetch(replica, caller);
     }
@@ -150,6 +160,9 @@ final class SnapshotFetch implements HistoryReader.Read {
     } else if (failure instanceof RaftGraphException refusal) {
       caller.fail(refusal.getDetail());
     } else {
+      if (failure instanceof CorruptFileException) {
+        onDamage.run();
+      }
       caller.redirect(StreamErrors.recordScanFailure(loop, position.shard(), failure));
     }
   }

@@ -1,17 +1,20 @@
 package io.raftgraph.engine.stream;
 
+import io.raftgraph.engine.shard.PinnedCheckpoints;
 import io.raftgraph.graph.state.SystemValue;
+import io.raftgraph.protocol.ResumeToken;
 import io.raftgraph.protocol.wire.MalformedDataException;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 
 /**
- * The replicated record of one bootstrap. Its encoding starts with the index and the expiry time
- * that every system value under {@code pin/} has. {@link SnapshotPinAges} decides when its lease
- * ends.
+ * The replicated record of one reader of a snapshot. It lasts until one {@code
+ * stream.snapshot.lease} after its release, and at most for {@code stream.snapshot.time.max}. Its
+ * encoding starts with the index and the expiry time that every system value under {@code pin/}
+ * has.
  *
- * @param index the entry after which each replica freezes the bootstrap's {@link SnapshotView}
- * @param isActive whether its rows are still needed; the floor is held for the lease either way
+ * @param index the index of the checkpoint that the reader receives
+ * @param isActive false after the release, when a new snapshot may evict it
  * @param createdVersion the first version of its system value, which orders the pins of a shard; 0
  *     until it is stored
  * @param createdIndex the entry that created it, which follows {@code index} if the view is shared
@@ -23,11 +26,20 @@ record SnapshotPin(
     boolean isActive,
     long createdVersion,
     long createdIndex) {
-  static final String KEY_PREFIX = "pin/snapshot/";
+  static final String KEY_PREFIX = PinnedCheckpoints.KEY_PREFIX;
   private static final int FORMAT_VERSION = 3;
 
   static String createKey(long pinId) {
     return KEY_PREFIX + Long.toHexString(pinId);
+  }
+
+  /** Returns the id of the pin that {@code token} names, or 0. */
+  static long getId(ResumeToken token) {
+    return token.isInSnapshot() ? SnapshotCursor.decode(token).pinId() : token.catchUpPinId();
+  }
+
+  SnapshotPin toReleased() {
+    return new SnapshotPin(index, createdMs, expiryMs, false, createdVersion, createdIndex);
   }
 
   byte[] encode() {

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.engine.retention.RetentionFloor;
 import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.shard.PinnedCheckpoints;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.shard.Waiter;
@@ -11,49 +12,43 @@ import io.raftgraph.graph.state.SystemValue;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.ResumeToken;
 import io.raftgraph.protocol.v1.ErrorCode;
-import java.util.HashMap;
-import java.util.LinkedHashSet;
+import io.raftgraph.protocol.v1.ErrorDetail;
+import java.util.Collection;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
-/** Creates, renews and expires the {@link SnapshotPin}s of the shards that one loop leads. */
+/** Creates, releases and expires the {@link SnapshotPin}s of the shards that one loop leads. */
 final class SnapshotPins {
   private static final int MAX_PIN_COUNT = 1024;
 
-  /** Each view may keep a superseded snapshot and its deltas in memory. */
+  /** Each view keeps a superseded snapshot file on every replica. */
   private static final int MAX_VIEW_COUNT = 4;
 
   private static final long EXPIRY_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
 
-  private record Leadership(long term, long startNs, long lastCheckNs) {}
-
-  private final Map<Integer, Leadership> leadershipsByShard = new HashMap<>();
   private final ClusterClock clock;
   private final SnapshotViews views;
-  private final SnapshotPinAges ages;
+  private final SnapshotPinAges ages = new SnapshotPinAges();
   private final long leaseMs;
   private final long maxTimeMs;
 
-  private SnapshotPins(
-      EngineLoop loop, ClusterClock clock, SnapshotViews views, SnapshotPinAges ages) {
+  private SnapshotPins(EngineLoop loop, ClusterClock clock, SnapshotViews views) {
     this.clock = clock;
     this.views = views;
-    this.ages = ages;
     this.leaseMs = loop.getSettings().get(StreamSettings.SNAPSHOT_LEASE).toMillis();
     this.maxTimeMs = loop.getSettings().get(StreamSettings.SNAPSHOT_MAX_TIME).toMillis();
   }
 
-  static void install(
-      EngineLoop loop,
-      Replicas replicas,
-      ClusterClock clock,
-      SnapshotViews views,
-      SnapshotPinAges ages) {
-    SnapshotPins pins = new SnapshotPins(loop, clock, views, ages);
-    replicas.addListener(views);
+  static void install(EngineLoop loop, Replicas replicas, ClusterClock clock, SnapshotViews views) {
+    SnapshotPins pins = new SnapshotPins(loop, clock, views);
     LeaderCommand.register(
         replicas,
         StreamCalls.CREATE_PIN,
@@ -61,14 +56,45 @@ final class SnapshotPins {
             pins.createPin(replica, request.readLong(), request.readBoolean()));
     LeaderCommand.register(
         replicas,
-        StreamCalls.UPDATE_PIN,
-        (replica, request, _) ->
-            pins.updatePin(replica, request.readLong(), request.readBoolean()));
+        StreamCalls.RELEASE_PIN,
+        (replica, request, _) -> releasePin(replica, request.readLong()));
     LeaderCommand.register(
         replicas,
         StreamCalls.FIND_SNAPSHOT,
         (replica, request, reply) -> pins.findStart(replica, request.readLong()).writeTo(reply));
-    loop.scheduleRepeating(EXPIRY_INTERVAL_NS, () -> replicas.getAll().forEach(pins::expirePins));
+    loop.scheduleRepeating(
+        EXPIRY_INTERVAL_NS,
+        () -> {
+          pins.ages.updateAges(replicas.getAll(), loop.getNowNs());
+          replicas.getAll().forEach(pins::expirePins);
+        });
+  }
+
+  /** Makes the shard's leader release the pin that {@code token} names, if any. */
+  static void requestRelease(
+      EngineLoop loop, ResumeToken token, Runnable onDone, Consumer<ErrorDetail> onFailure) {
+    long pinId = SnapshotPin.getId(token);
+    if (pinId == 0) {
+      onDone.run();
+      return;
+    }
+    StreamCalls.callLeader(
+        loop,
+        token.shard(),
+        StreamCalls.RELEASE_PIN,
+        output -> output.writeLong(pinId),
+        _ -> onDone.run(),
+        onFailure);
+  }
+
+  /** Ignores a pin that is released or absent. Requires {@link Replica#isWritable}. */
+  static void releasePin(Replica leader, long pinId) {
+    String key = SnapshotPin.createKey(pinId);
+    SystemValue value = leader.getEvaluator().getSystemValue(key);
+    SnapshotPin pin = value == null ? null : SnapshotPin.decode(value);
+    if (pin != null && pin.isActive()) {
+      leader.getEvaluator().setSystemValue(key, pin.toReleased().encode());
+    }
   }
 
   private void createPin(Replica replica, long pinId, boolean mustBeCurrent) {
@@ -78,16 +104,16 @@ final class SnapshotPins {
     }
     Map<String, SnapshotPin> pins = listPins(replica);
     if (pins.size() >= MAX_PIN_COUNT) {
-      throw createOverloadedError(replica);
+      throw refuseAndEvictIdlePins(replica);
     }
-    long nowMs = clock.getTimeMs();
+    long expiryMs = clock.getTimeMs() + maxTimeMs;
     SnapshotPin current =
         pins.values().stream()
             .filter(pin -> countLaterChanges(replica, pin) == 0)
             .findFirst()
             .orElse(null);
     // The consumer of an inactive pin may still buffer its rows, so sharing precedes eviction.
-    boolean isFull = views.getViews(replica).size() >= MAX_VIEW_COUNT;
+    boolean isFull = listIndexes(pins.values()).size() >= MAX_VIEW_COUNT;
     SnapshotPin recent =
         pins.values().stream()
             .filter(pin -> (pin.isActive() || isFull) && isRecent(replica, pin))
@@ -96,22 +122,18 @@ final class SnapshotPins {
     long index = replica.getRaft().lastIndex() + 1;
     SnapshotPin pin;
     if (current != null) {
-      pin = new SnapshotPin(current.index(), getCreationTimeMs(), nowMs + leaseMs, true, 0, index);
+      pin = new SnapshotPin(current.index(), getCreationTimeMs(), expiryMs, true, 0, index);
     } else if (recent != null && !mustBeCurrent) {
       // With its own creation time, a chain of bootstraps could hold one index indefinitely.
-      pin = new SnapshotPin(recent.index(), recent.createdMs(), nowMs + leaseMs, true, 0, index);
+      pin = new SnapshotPin(recent.index(), recent.createdMs(), expiryMs, true, 0, index);
     } else {
-      evictViewIfFull(replica, pins);
-      // The freeze adds a delta layer that every read visits until a checkpoint merges it.
+      if (isFull && !evictOldestView(replica, (_, other) -> !other.isActive())) {
+        throw refuseAndEvictIdlePins(replica);
+      }
       replica.requestCheckpoint();
       pin =
           new SnapshotPin(
-              replica.getLastEvaluatedIndex(),
-              getCreationTimeMs(),
-              nowMs + leaseMs,
-              true,
-              0,
-              index);
+              replica.getLastEvaluatedIndex(), getCreationTimeMs(), expiryMs, true, 0, index);
     }
     replica.getEvaluator().setSystemValue(key, pin.encode());
   }
@@ -121,8 +143,14 @@ final class SnapshotPins {
     return Math.max(clock.getTimeMs(), clock.getDeletionLimitMs());
   }
 
-  /** Returns the number of changes after the view of {@code pin}; the maximum if it has no view. */
+  /**
+   * Returns the number of applied changes after the view of {@code pin}; the maximum if it has no
+   * view.
+   */
   private long countLaterChanges(Replica replica, SnapshotPin pin) {
+    if (pin.index() > replica.getAppliedIndex()) {
+      return 0;
+    }
     SnapshotView view = views.getViews(replica).get(pin.index());
     return view == null || view.getPosition().historyId() != replica.getHistoryId()
         ? Long.MAX_VALUE
@@ -136,18 +164,44 @@ final class SnapshotPins {
         && Math.abs(getCreationTimeMs() - pin.createdMs()) < maxTimeMs / MAX_VIEW_COUNT;
   }
 
-  /** Deletes the pins of the oldest view whose bootstraps have all finished. */
-  private void evictViewIfFull(Replica replica, Map<String, SnapshotPin> pins) {
-    Set<Long> indexes = new LinkedHashSet<>(views.getViews(replica).keySet());
-    if (indexes.size() < MAX_VIEW_COUNT) {
-      return;
+  private static SortedSet<Long> listIndexes(Collection<SnapshotPin> pins) {
+    return pins.stream().map(SnapshotPin::index).collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  /** Deletes the pins of the oldest view whose pins are all evictable; false if there is none. */
+  private static boolean evictOldestView(
+      Replica leader, BiPredicate<String, SnapshotPin> isEvictable) {
+    Map<String, SnapshotPin> pins = listPins(leader);
+    SortedSet<Long> indexes = listIndexes(pins.values());
+    pins.forEach(
+        (key, pin) -> {
+          if (!isEvictable.test(key, pin)) {
+            indexes.remove(pin.index());
+          }
+        });
+    return !indexes.isEmpty()
+        && PinnedCheckpoints.deletePins(leader, index -> index == indexes.first());
+  }
+
+  /** Returns the error for a shard at a limit, and frees abandoned pins for the caller's retry. */
+  private RaftGraphException refuseAndEvictIdlePins(Replica leader) {
+    views.getReads().queryReadPins(leader, readKeys -> evictIdlePins(leader, readKeys));
+    return new RaftGraphException(
+        ErrorCode.OVERLOADED,
+        "shard " + leader.getShard() + " serves too many snapshots; retry when one has finished");
+  }
+
+  private void evictIdlePins(Replica leader, Set<String> readKeys) {
+    Predicate<String> isIdle =
+        key -> !readKeys.contains(key) && ages.getAgeMs(leader.getShard(), key) >= leaseMs;
+    Map<String, SnapshotPin> pins = listPins(leader);
+    if (pins.size() >= MAX_PIN_COUNT) {
+      pins.keySet().stream()
+          .filter(isIdle)
+          .forEach(key -> leader.getEvaluator().setSystemValue(key, null));
+    } else if (listIndexes(pins.values()).size() >= MAX_VIEW_COUNT) {
+      evictOldestView(leader, (key, pin) -> !pin.isActive() || isIdle.test(key));
     }
-    pins.values().stream()
-        .filter(SnapshotPin::isActive)
-        .forEach(pin -> indexes.remove(pin.index()));
-    long evictedIndex =
-        indexes.stream().findFirst().orElseThrow(() -> createOverloadedError(replica));
-    deletePins(replica, pin -> pin.index() == evictedIndex);
   }
 
   private ResumeToken findStart(Replica replica, long pinId) {
@@ -161,27 +215,6 @@ final class SnapshotPins {
     return new SnapshotCursor(pinId, 0, ByteString.EMPTY).applyTo(view.getPosition());
   }
 
-  private void updatePin(Replica replica, long pinId, boolean isActive) {
-    String key = SnapshotPin.createKey(pinId);
-    SystemValue value = replica.getEvaluator().getSystemValue(key);
-    if (value != null) {
-      SnapshotPin pin = SnapshotPin.decode(value);
-      long expiryMs = Math.min(clock.getTimeMs() + leaseMs, pin.createdMs() + maxTimeMs);
-      replica
-          .getEvaluator()
-          .setSystemValue(
-              key,
-              new SnapshotPin(
-                      pin.index(),
-                      pin.createdMs(),
-                      expiryMs,
-                      isActive,
-                      pin.createdVersion(),
-                      pin.createdIndex())
-                  .encode());
-    }
-  }
-
   private void expirePins(Replica replica) {
     if (replica.isLeader()
         && !replica.getState().listSystemValues(SnapshotPin.KEY_PREFIX).isEmpty()) {
@@ -189,60 +222,25 @@ final class SnapshotPins {
     }
   }
 
-  /**
-   * No renewal succeeds without a leader, so a new or resumed one first leaves a lease for
-   * renewals. Repeated changes of leader add at most one lease in total.
-   */
   private void deleteExpiredPins(Replica leader) {
-    long nowNs = leader.getLoop().getNowNs();
-    Leadership leadership = leadershipsByShard.get(leader.getShard());
-    long startNs =
-        leadership != null
-                && leadership.term() == leader.getTerm()
-                && nowNs - leadership.lastCheckNs() < 3 * EXPIRY_INTERVAL_NS
-            ? leadership.startNs()
-            : nowNs;
-    leadershipsByShard.put(leader.getShard(), new Leadership(leader.getTerm(), startNs, nowNs));
-    boolean isNewLeader = nowNs - startNs < TimeUnit.MILLISECONDS.toNanos(leaseMs);
-    leader
-        .getEvaluator()
-        .listSystemValues(SnapshotPin.KEY_PREFIX)
+    listPins(leader)
         .forEach(
-            (key, value) -> {
-              SnapshotPinAges.Age age = ages.getAge(leader, key, value);
-              if (age.sinceRenewalMs() >= (isNewLeader ? 2 * leaseMs : leaseMs)
-                  || age.sinceCreationMs() >= maxTimeMs
-                  || SnapshotPin.decode(value).createdMs() + maxTimeMs < clock.getExpiryTimeMs()) {
+            (key, pin) -> {
+              if (ages.getReleaseAgeMs(leader.getShard(), key) >= leaseMs
+                  || ages.getAgeMs(leader.getShard(), key) >= maxTimeMs
+                  || pin.createdMs() + maxTimeMs < clock.getExpiryTimeMs()) {
                 leader.getEvaluator().setSystemValue(key, null);
               }
             });
   }
 
-  private static void deletePins(Replica replica, Predicate<SnapshotPin> filter) {
-    listPins(replica)
-        .forEach(
-            (key, pin) -> {
-              if (filter.test(pin)) {
-                replica.getEvaluator().setSystemValue(key, null);
-              }
-            });
-  }
-
-  /** Returns the applied pins, with the updates and deletes that are pending for them. */
-  private static Map<String, SnapshotPin> listPins(Replica replica) {
+  /** Returns the pins, including the changes that are not applied yet. */
+  private static Map<String, SnapshotPin> listPins(Replica leader) {
     Map<String, SnapshotPin> pins = new TreeMap<>();
-    for (String key : replica.getState().listSystemValues(SnapshotPin.KEY_PREFIX).keySet()) {
-      SystemValue value = replica.getEvaluator().getSystemValue(key);
-      if (value != null) {
-        pins.put(key, SnapshotPin.decode(value));
-      }
-    }
+    leader
+        .getEvaluator()
+        .listSystemValues(SnapshotPin.KEY_PREFIX)
+        .forEach((key, value) -> pins.put(key, SnapshotPin.decode(value)));
     return pins;
-  }
-
-  private static RaftGraphException createOverloadedError(Replica replica) {
-    return new RaftGraphException(
-        ErrorCode.OVERLOADED,
-        "shard " + replica.getShard() + " serves too many snapshots; retry when one has finished");
   }
 }

@@ -28,13 +28,6 @@ final class SnapshotView {
             replica.getHistoryId(), replica.getShard(), id.index(), id.term(), nextSequence - 1);
   }
 
-  /** Returns the applied graph of {@code replica} in constant time. */
-  static SnapshotView freezeGraph(Replica replica) {
-    FrozenGraph graph = replica.getState().getGraph().freeze();
-    SnapshotId id = new SnapshotId(replica.getAppliedIndex(), replica.getAppliedState().getTerm());
-    return new SnapshotView(replica, graph, graph::close, id, replica.getState().getNextSequence());
-  }
-
   /** Returns the graph of a {@code checkpoint} of {@code replica} that is not yet written. */
   static SnapshotView retainCheckpoint(Replica replica, Checkpoint checkpoint) {
     FrozenGraph graph = checkpoint.frozenState().graph().createCopy();
@@ -42,15 +35,15 @@ final class SnapshotView {
         replica, graph, graph::close, checkpoint.id(), checkpoint.nextSequence());
   }
 
-  /** Returns the mapped snapshot of {@code replica}. */
-  static SnapshotView retainSnapshot(Replica replica) {
-    Snapshot snapshot = replica.getState().getGraph().getSnapshot().retain();
+  /** Returns the view of the mapped file {@code id}, and takes over one reference to it. */
+  static SnapshotView wrapFile(Replica replica, SnapshotId id, Snapshot snapshot) {
     return new SnapshotView(
-        replica,
-        snapshot,
-        snapshot::release,
-        replica.getAppliedState().getSnapshotId(),
-        ShardState.readNextSequence(snapshot));
+        replica, snapshot, snapshot::release, id, ShardState.readNextSequence(snapshot));
+  }
+
+  /** Returns false while the view holds the frozen graph, and so its deltas, in memory. */
+  boolean isFile() {
+    return graph instanceof Snapshot;
   }
 
   /** Returns the stream position that the view's rows add up to. */

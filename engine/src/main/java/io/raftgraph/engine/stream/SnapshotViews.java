@@ -2,27 +2,73 @@ package io.raftgraph.engine.stream;
 
 import static java.util.Objects.requireNonNull;
 
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.Platform;
+import io.raftgraph.engine.shard.AppliedState;
 import io.raftgraph.engine.shard.Checkpoint;
+import io.raftgraph.engine.shard.PinnedCheckpoints;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.ReplicaListener;
+import io.raftgraph.engine.shard.Replicas;
+import io.raftgraph.graph.store.Snapshot;
 import io.raftgraph.raft.Entry;
+import io.raftgraph.storage.ShardLog;
+import io.raftgraph.storage.SnapshotId;
+import io.raftgraph.storage.file.CorruptFileException;
 import io.raftgraph.storage.segment.LogEntry;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a {@link SnapshotView} on each replica of a loop while a pin names its index. All replicas
- * freeze and checkpoint at that index, so a bootstrap resumes on any of them, and after a restart.
+ * Keeps a {@link SnapshotView} on each replica of a loop while a pin names its index. A view is the
+ * mapped checkpoint file, and until that is written, the frozen graph that the checkpoint writes.
  */
 final class SnapshotViews implements ReplicaListener {
+  private static final Logger LOG = LoggerFactory.getLogger(SnapshotViews.class);
+  private static final long UPDATE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private final SnapshotReads reads;
+  private final Set<Replica> mappingReplicas = new HashSet<>();
   private final Map<Integer, Map<Long, SnapshotView>> viewsByShard = new HashMap<>();
   private final BitSet shardsWithChangedPins = new BitSet();
+
+  private SnapshotViews(SnapshotReads reads) {
+    this.reads = reads;
+  }
+
+  static SnapshotViews install(EngineLoop loop, Replicas replicas) {
+    SnapshotViews views = new SnapshotViews(new SnapshotReads(loop, replicas));
+    replicas.addListener(views);
+    loop.scheduleRepeating(
+        UPDATE_INTERVAL_NS,
+        () -> {
+          views.reads.removeOldReads();
+          replicas.getAll().forEach(views::updateViews);
+        });
+    return views;
+  }
+
+  SnapshotReads getReads() {
+    return reads;
+  }
+
+  /** Drops {@code view}, whose read found damage. Its file is then verified, and copied again. */
+  void discardView(Replica replica, SnapshotView view) {
+    if (!replica.isClosed() && view.isFile() && getViews(replica).values().remove(view)) {
+      view.release();
+    }
+  }
 
   /** Returns the views of {@code replica} by index, oldest first. */
   Map<Long, SnapshotView> getViews(Replica replica) {
@@ -76,28 +122,83 @@ final class SnapshotViews implements ReplicaListener {
   }
 
   private void updateViews(Replica replica) {
-    Set<Long> pinnedIndexes = new TreeSet<>();
-    replica
-        .getState()
-        .listSystemValues(SnapshotPin.KEY_PREFIX)
-        .values()
-        .forEach(value -> pinnedIndexes.add(SnapshotPin.decode(value).index()));
+    Set<Long> pinnedIndexes = PinnedCheckpoints.listIndexes(replica.getState());
     Map<Long, SnapshotView> views = getViews(replica);
     for (long index : List.copyOf(views.keySet())) {
       if (!pinnedIndexes.contains(index)) {
         requireNonNull(views.remove(index)).release();
       }
     }
-    Checkpoint pending = replica.getAppliedState().getPendingCheckpoint();
+    AppliedState applied = replica.getAppliedState();
+    SnapshotId latest = applied.getSnapshotId();
+    List<Long> unmappedIndexes = new ArrayList<>();
     for (long index : pinnedIndexes) {
-      if (index == replica.getAppliedState().getSnapshotId().index()) {
-        views.computeIfAbsent(index, _ -> SnapshotView.retainSnapshot(replica));
-      } else if (index == replica.getAppliedIndex()) {
-        views.computeIfAbsent(index, _ -> SnapshotView.freezeGraph(replica));
-      } else if (pending != null && index == pending.id().index()) {
-        // The replay of a restart has passed the pin before this listener saw the replica.
-        views.computeIfAbsent(index, _ -> SnapshotView.retainCheckpoint(replica, pending));
+      SnapshotView view = views.get(index);
+      if (view != null && view.isFile()) {
+        continue;
       }
+      Checkpoint pending = applied.findPendingCheckpoint(index);
+      if (index == latest.index()) {
+        Snapshot snapshot = replica.getState().getGraph().getSnapshot().retain();
+        putView(replica, SnapshotView.wrapFile(replica, latest, snapshot));
+      } else if (index < latest.index()) {
+        unmappedIndexes.add(index);
+      } else if (view == null && pending != null) {
+        putView(replica, SnapshotView.retainCheckpoint(replica, pending));
+      }
+    }
+    if (!unmappedIndexes.isEmpty() && mappingReplicas.add(replica)) {
+      mapFiles(replica, unmappedIndexes);
+    }
+  }
+
+  private void putView(Replica replica, SnapshotView view) {
+    SnapshotView replaced = getViews(replica).put(view.getPosition().index(), view);
+    if (replaced != null) {
+      replaced.release();
+    }
+  }
+
+  /** Maps the superseded files at {@code indexes} in turn. A missing one is still being copied. */
+  private void mapFiles(Replica replica, List<Long> indexes) {
+    if (indexes.isEmpty() || replica.isClosed()) {
+      mappingReplicas.remove(replica);
+      return;
+    }
+    long index = indexes.removeFirst();
+    Platform platform = replica.getLoop().getNode().getPlatform();
+    replica
+        .getFileTasks()
+        .run(
+            () -> mapFile(platform, replica.getShardLog(), index),
+            mapped -> {
+              mapped.ifPresent(
+                  file -> {
+                    if (replica.isClosed()) {
+                      file.snapshot().release();
+                    } else {
+                      putView(replica, SnapshotView.wrapFile(replica, file.id(), file.snapshot()));
+                    }
+                  });
+              mapFiles(replica, indexes);
+            },
+            _ -> mapFiles(replica, indexes));
+  }
+
+  private record MappedFile(SnapshotId id, Snapshot snapshot) {}
+
+  /** Deletes the file if it is damaged. Blocks. */
+  private static Optional<MappedFile> mapFile(Platform platform, ShardLog log, long index) {
+    SnapshotId id = log.getSnapshots().findByIndex(index);
+    if (id == null) {
+      return Optional.empty();
+    }
+    try {
+      return Optional.of(new MappedFile(id, AppliedState.mapSnapshot(platform, log, id)));
+    } catch (CorruptFileException e) {
+      LOG.warn("Found a {}; it will be copied from a peer", e.getMessage());
+      log.getSnapshots().delete(id);
+      return Optional.empty();
     }
   }
 }

@@ -15,7 +15,7 @@ final class StreamCalls {
   static final MessageType FIND_LATEST = new MessageType(101);
   static final MessageType FIND_TIME = new MessageType(102);
   static final MessageType FIND_SNAPSHOT = new MessageType(103);
-  static final MessageType UPDATE_PIN = new MessageType(104);
+  static final MessageType RELEASE_PIN = new MessageType(104);
   static final MessageType JOIN_GROUP = new MessageType(105);
   static final MessageType LEAVE_GROUP = new MessageType(106);
   static final MessageType GET_GROUP = new MessageType(107);
@@ -28,7 +28,7 @@ final class StreamCalls {
   static final MessageType GET_GROUP_EPOCH = new MessageType(114);
   static final MessageType CREATE_LOG_PIN = new MessageType(115);
   static final MessageType DELETE_LOG_PIN = new MessageType(116);
-  static final MessageType HOLDS_RENEWED_SNAPSHOT = new MessageType(117);
+  static final MessageType LIST_READ_PINS = new MessageType(117);
 
   static final long TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
 

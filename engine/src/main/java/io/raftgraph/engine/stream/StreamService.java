@@ -93,15 +93,12 @@ public final class StreamService {
       BackgroundScheduler scheduler,
       RetentionPolicies policies) {
     loop.scheduleRepeating(FetchService.TICK_INTERVAL_NS, this::runTick);
-    SnapshotViews views = new SnapshotViews();
+    SnapshotViews views = SnapshotViews.install(loop, replicas);
     FetchService fetches =
         FetchService.install(
             loop, replicas, sharedState, new HistoryReader(loop, scheduler), views);
     PositionFinder.install(replicas, clock, fetches);
-    LostSnapshotCheck.install(replicas, views);
-    SnapshotPinAges pinAges = SnapshotPinAges.install(loop, replicas);
-    SnapshotPins.install(loop, replicas, clock, views, pinAges);
-    SnapshotMoveGuard.install(loop, replicas, views, pinAges);
+    SnapshotPins.install(loop, replicas, clock, views);
     LogPins.install(loop, replicas, clock);
     GroupPositions.install(replicas);
     if (loop.equals(loop.getNode().getControlLoop())) {
@@ -238,9 +235,7 @@ public final class StreamService {
     batchBuffer.writeDelimitedTag(StreamBatch.TOKEN_FIELD_NUMBER).writeString(token.encode());
     batchBuffer.writeVarintField(StreamBatch.LAST_SEQUENCE_FIELD_NUMBER, token.sequence());
     if (type != StreamBatch.Type.END && (token.isInSnapshot() || token.catchUpPinId() != 0)) {
-      long leaseMs = loop.getSettings().get(StreamSettings.SNAPSHOT_LEASE).toMillis();
-      batchBuffer.writeVarintField(
-          StreamBatch.SNAPSHOT_LEASE_MS_FIELD_NUMBER, Math.clamp(leaseMs, 1, Integer.MAX_VALUE));
+      batchBuffer.writeVarintField(StreamBatch.HOLDS_SNAPSHOT_FIELD_NUMBER, 1);
     }
     sentBatches.increment();
     sentBytes.increment(batchBuffer.size());

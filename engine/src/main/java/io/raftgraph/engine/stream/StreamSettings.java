@@ -49,12 +49,12 @@ public final class StreamSettings {
       Setting.ofDuration(
           "stream.snapshot.lease",
           "1m",
-          "How long a snapshot and the log after it are kept after its consumer disconnected.");
-  static final Setting<Duration> SNAPSHOT_MAX_TIME =
+          "How long a snapshot and the log after it are kept after their release, and how long a start at earliest holds the log.");
+  public static final Setting<Duration> SNAPSHOT_MAX_TIME =
       Setting.ofDuration(
           "stream.snapshot.time.max",
           "6h",
-          "The time after which a bootstrap no longer holds its snapshot and the retention floor.");
+          "The time after which a snapshot that its reader has not released ends, and no longer holds the log.");
   static final Setting<Duration> SESSION_TIMEOUT =
       Setting.ofDuration(
           "stream.group.session.timeout",

@@ -56,7 +56,9 @@ public final class Subscription {
 
   private @Nullable FetchOptions options;
   private @Nullable ResumeToken position;
-  private @Nullable PinLease lease;
+
+  /** The start token while it names a {@link SnapshotPin} and the stream has not caught up. */
+  private @Nullable ResumeToken pinnedStart;
 
   /**
    * The pin of a start at EARLIEST, or 0. That of a group is left to expire, for the next owner.
@@ -121,9 +123,7 @@ public final class Subscription {
       service.onSubscriptionClosed(this);
       service.getCatchUpQueue().cancelTask(queuedTask);
       service.getLargeFetchQueue().removeSubscription(this);
-      if (lease != null) {
-        lease.stopRenewals();
-      }
+      releaseUnsentSnapshot();
     }
   }
 
@@ -280,7 +280,27 @@ public final class Subscription {
             request.getEpoch(),
             request.getRowTokens());
 
+    pinnedStart = SnapshotPin.getId(start) == 0 ? null : start;
     fetchFrom(start);
+    if (isClosed) {
+      releaseUnsentSnapshot();
+    }
+  }
+
+  /** No reader can resume or release a new snapshot whose first token was never sent. */
+  private void releaseUnsentSnapshot() {
+    if (!hasSentStart && request.getFrom() == SubscribeRequest.From.SNAPSHOT) {
+      endPinnedPhase(true);
+    }
+  }
+
+  /** Stops naming the pin in tokens. A group's position releases the pin of a group. */
+  private void endPinnedPhase(boolean releasesPin) {
+    if (pinnedStart != null && releasesPin && request.getGroup().isEmpty()) {
+      // After a failure, the pin lasts for its maximum time.
+      SnapshotPins.requestRelease(loop, pinnedStart, () -> {}, _ -> {});
+    }
+    pinnedStart = null;
   }
 
   private void fetchFrom(ResumeToken start) {
@@ -367,12 +387,10 @@ public final class Subscription {
 
   private void sendStart(ResumeToken start) {
     hasSentStart = true;
-    // Only now, because the pin of a snapshot that no replica can serve has to expire.
-    lease = isClosed ? null : PinLease.fromToken(loop, start);
-    if (lease != null) {
-      lease.renewUntilStopped();
+    if (pinnedStart != null) {
       boolean mayCompleteSnapshot = start.isInSnapshot() || !request.getToken().isEmpty();
-      endPinId = mayCompleteSnapshot && !request.getGroup().isEmpty() ? lease.getPinId() : 0;
+      endPinId =
+          mayCompleteSnapshot && !request.getGroup().isEmpty() ? SnapshotPin.getId(start) : 0;
     }
     boolean beginsSnapshot =
         request.getToken().isEmpty()
@@ -389,9 +407,8 @@ public final class Subscription {
     boolean hasEnded =
         !current.isInSnapshot() && current.sequence() >= requireNonNull(options).endSequence();
     boolean isCaughtUp = reply.progress() == Progress.CAUGHT_UP;
-    if (lease != null && !current.isInSnapshot() && (hasEnded || isCaughtUp)) {
-      lease.release();
-      lease = null;
+    if (pinnedStart != null && !current.isInSnapshot() && (hasEnded || isCaughtUp)) {
+      endPinnedPhase(!request.getExplicitRelease() && !isClosed);
     }
     if (logPinId != 0 && (hasEnded || isCaughtUp)) {
       LogPins.releasePin(loop, request.getShard(), logPinId);
@@ -435,7 +452,7 @@ public final class Subscription {
   }
 
   private Slice encodeBatch(StreamBatch.Type type, Slice items, ResumeToken token) {
-    long pinId = lease == null ? 0 : lease.getPinId();
+    long pinId = pinnedStart == null ? 0 : SnapshotPin.getId(pinnedStart);
     return service.encodeBatch(
         type, items, token.withCatchUpPin(type == StreamBatch.Type.END ? endPinId : pinId));
   }

@@ -12,6 +12,7 @@ final class Consumers {
   private final SimulatedCluster cluster;
   private final History history;
   private final ExpiryChecker expiry;
+  private final SnapshotPinChecker pins;
   private final List<SimulatedConsumer> consumers = new ArrayList<>();
   private @Nullable SimulatedGroup group;
 
@@ -19,7 +20,12 @@ final class Consumers {
     this.cluster = cluster;
     this.history = history;
     expiry = new ExpiryChecker(cluster, history);
-    cluster.observer.commitListener = expiry::checkCommit;
+    pins = new SnapshotPinChecker(cluster);
+    cluster.observer.commitListener =
+        (replica, entry, previousFloorSequence) -> {
+          expiry.checkCommit(replica, entry, previousFloorSequence);
+          pins.checkCommit(replica);
+        };
   }
 
   void startShardConsumers() {
@@ -43,7 +49,7 @@ final class Consumers {
   }
 
   List<String> findUnmetConditions() {
-    List<String> unmetConditions = new ArrayList<>();
+    List<String> unmetConditions = new ArrayList<>(pins.findUnmetConditions());
     for (SimulatedConsumer consumer : consumers) {
       if (!consumer.hasCaughtUp()) {
         unmetConditions.add(consumer.toString());

@@ -17,6 +17,7 @@ import io.raftgraph.testing.history.History;
 import io.raftgraph.testing.history.Operation;
 import io.raftgraph.testing.history.PromiseViolation;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -69,7 +70,11 @@ final class ExpiryChecker {
   /** Checks {@code TOKEN_EXPIRED} in a snapshot that was requested at {@code requestTimeNs}. */
   void checkSnapshotExpiry(int shard, long requestTimeNs) {
     long leaseMs = cluster.settings.get(StreamSettings.SNAPSHOT_LEASE).toMillis();
-    if (getMaxAgeMs(requestTimeNs) < leaseMs && observer.getLastResetNs(shard) < requestTimeNs) {
+    boolean mayHaveLostFile =
+        observer.getLastResetNs(shard) >= requestTimeNs
+            && (observer.isOverridden(shard)
+                || !Collections.disjoint(cluster.profile.faults(), DiskDamage.FAULTS));
+    if (getMaxAgeMs(requestTimeNs) < leaseMs && !mayHaveLostFile) {
       throw new PromiseViolation(
           "P6", "a snapshot of shard", shard, "expired within its lease of", leaseMs, "ms");
     }

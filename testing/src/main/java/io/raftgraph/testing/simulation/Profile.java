@@ -58,6 +58,10 @@ record Profile(
     int replicaCount = scheduler.drawChance(0.9) ? 3 : scheduler.drawElement(List.of(1, 5));
     Map<String, String> settings = new TreeMap<>();
     SETTING_CHOICES.forEach((key, choices) -> settings.put(key, scheduler.drawElement(choices)));
+    if ("3s".equals(settings.get("stream.snapshot.lease"))) {
+      // Otherwise the first abandoned snapshot would suspend retention for the rest of the run.
+      settings.put("stream.snapshot.time.max", "6s");
+    }
     List<Fault> faults =
         Arrays.stream(Fault.values())
             .filter(fault -> fault == Fault.CRASH || scheduler.drawChance(0.4))

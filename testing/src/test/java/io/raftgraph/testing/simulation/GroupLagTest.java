@@ -19,7 +19,9 @@ import org.junit.jupiter.api.Test;
 class GroupLagTest {
   private static final String GROUP = "index";
 
-  @AutoClose private final ScriptedStreams streams = new ScriptedStreams(3, Map.of());
+  @AutoClose
+  private final ScriptedStreams streams =
+      new ScriptedStreams(3, Map.of("stream.snapshot.time.max", "2m"));
 
   @BeforeEach
   void startSnapshot() {

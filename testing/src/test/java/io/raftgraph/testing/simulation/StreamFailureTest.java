@@ -379,7 +379,7 @@ class StreamFailureTest {
   }
 
   @Test
-  void snapshotHoldsRetentionWhileConnectedAndForOneLeaseAfterwards() {
+  void snapshotHoldsRetentionUntilItIsSentAndForOneLeaseAfterwards() {
     putVertex("row");
     RecordingSubscriber subscriber =
         new RecordingSubscriber(follower, SubscribeRequest.newBuilder().setFrom(From.SNAPSHOT));
@@ -387,7 +387,8 @@ class StreamFailureTest {
     runUntil(() -> !subscriber.batches.isEmpty());
     putVertex("change");
     scheduler.runFor(121 * SECOND_NS);
-    subscriber.disconnect();
+    subscriber.afterBatch = () -> {};
+    subscriber.setStalled(false);
 
     scheduler.runFor(50 * SECOND_NS);
     assertThat(getKeys(readToEnd(leader, SubscribeRequest.newBuilder().setFrom(From.EARLIEST))))

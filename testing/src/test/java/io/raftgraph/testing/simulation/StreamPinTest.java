@@ -100,49 +100,8 @@ class StreamPinTest {
     streams.runUntil(() -> second.isClosed || second.getSequence() == 20);
     assertThat(getKeys(second)).hasSize(20);
     scheduler.runFor(LEASE_NS + 2 * SECOND_NS);
-    assertThat(second.batches.getLast().getSnapshotLeaseMs()).isZero();
+    assertThat(second.batches.getLast().getHoldsSnapshot()).isFalse();
     assertThat(getFloorSequence()).isEqualTo(21);
-  }
-
-  @Test
-  void renewalsKeepASnapshotThatWasSentCompletely() {
-    streams.putVertex("row");
-    StreamBatch begin = streams.readToEnd(createRequest(From.SNAPSHOT)).batches.getFirst();
-    assertThat(begin.getSnapshotLeaseMs()).isEqualTo(12_000);
-    streams.putVertex("change");
-
-    for (int count = 0; count < 4; count++) {
-      scheduler.runFor(LEASE_NS * 2 / 3);
-      streams.requireSuccess(RenewSnapshotRequest.newBuilder().setToken(begin.getToken()).build());
-    }
-
-    assertThat(getKeys(streams.readToEnd(createResumeRequest(begin.getToken()))))
-        .containsExactly("change");
-    scheduler.runFor(2 * LEASE_NS);
-    assertThat(streams.readToEnd(createResumeRequest(begin.getToken())).error.getCode())
-        .isEqualTo(ErrorCode.TOKEN_EXPIRED);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void groupKeepsAnUnreadSnapshotOnlyWhileItHasMembers(boolean hasMember) {
-    writeChanges(5);
-    var assignment = streams.joinGroup("risk", "member", From.SNAPSHOT);
-    RecordingSubscriber owner =
-        subscribeUntil(createClaim("risk", assignment), StreamBatch.Type.SNAPSHOT_BEGIN);
-    owner.disconnect();
-    String token = owner.batches.getFirst().getToken();
-    streams.acknowledgeToken(createClaim("risk", assignment), token);
-
-    for (long elapsedNs = 0; elapsedNs < 4 * LEASE_NS; elapsedNs += SECOND_NS) {
-      scheduler.runFor(SECOND_NS);
-      if (hasMember) {
-        streams.joinGroup("risk", "member", From.SNAPSHOT);
-      }
-    }
-
-    RecordingSubscriber nextOwner = streams.readToEnd(createResumeRequest(token));
-    assertThat(nextOwner.error.getCode() == ErrorCode.TOKEN_EXPIRED).isEqualTo(!hasMember);
   }
 
   @Test
@@ -152,6 +111,7 @@ class StreamPinTest {
     RecordingSubscriber stopped =
         subscribeUntil(createRequest(From.SNAPSHOT), StreamBatch.Type.SNAPSHOT_ROWS);
     stopped.disconnect();
+    streams.readToEnd(createResumeRequest(stopped.getToken()));
     scheduler.runFor(2 * LEASE_NS);
 
     assertThat(streams.readToEnd(createResumeRequest(stopped.getToken())).error.getCode())
@@ -178,7 +138,7 @@ class StreamPinTest {
           .as("the token while its snapshot exists")
           .isEqualTo(member.getToken());
       member.disconnect();
-      streams.scheduler.runFor(4 * LEASE_NS);
+      streams.scheduler.runFor(MAX_TIME_NS + LEASE_NS);
     }
 
     streams.acknowledgeToken(claim, olderToken);
@@ -261,7 +221,7 @@ class StreamPinTest {
     RecordingSubscriber member =
         streams.subscribe(
             streams.findFollower(), claim.clone().setFrom(From.SNAPSHOT).setFollow(follows));
-    streams.runUntil(() -> member.batches.getLast().getSnapshotLeaseMs() == 0);
+    streams.runUntil(() -> !member.batches.getLast().getHoldsSnapshot());
     String token = member.getToken();
     streams.acknowledgeToken(claim, member.batches.getFirst().getToken());
 
@@ -344,10 +304,15 @@ class StreamPinTest {
   }
 
   @Test
-  void snapshotLastsForALeaseAfterAPauseWithinOneTerm() {
+  void snapshotOutlastsAPauseWithinOneTerm() {
     try (ScriptedStreams single = new ScriptedStreams(1, Map.of("stream.snapshot.lease", "12s"))) {
       single.putVertex("row");
-      String token = single.readToEnd(createRequest(From.SNAPSHOT)).batches.getFirst().getToken();
+      String token =
+          single
+              .readToEnd(createRequest(From.SNAPSHOT).setExplicitRelease(true))
+              .batches
+              .getFirst()
+              .getToken();
       single.scheduler.runFor(2 * SECOND_NS);
       single.findLeader(0).process.pause(2 * LEASE_NS);
       single.scheduler.runFor(2 * LEASE_NS + LEASE_NS / 2);
@@ -390,7 +355,7 @@ class StreamPinTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void snapshotLastsForALeaseAfterAnOutageOfItsShard(boolean disconnectsDuringOutage) {
+  void snapshotOutlastsAnOutageOfItsShard(boolean disconnectsDuringOutage) {
     writeChanges(5);
     RecordingSubscriber consumer =
         subscribeUntil(createRequest(From.SNAPSHOT), StreamBatch.Type.SNAPSHOT_ROWS);
