@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -21,12 +22,13 @@ import org.junit.jupiter.api.io.TempDir;
  * sends it through the Java client.
  */
 final class CookbookIT {
+  private static final Path COOKBOOK_FILE = Path.of("../docs/cookbook.md");
   private static final Pattern RECIPE =
       Pattern.compile("`POST /v1/(\\w+)`\\s+```json(.*?)```\\s+```json(.*?)```", Pattern.DOTALL);
 
   @Test
   void everyRequestReturnsTheDocumentedResponse(@TempDir Path directory) throws IOException {
-    String cookbook = Files.readString(Path.of("../docs/cookbook.md"));
+    String cookbook = Files.readString(COOKBOOK_FILE);
     List<MatchResult> recipes = RECIPE.matcher(cookbook).results().toList();
     assertThat(recipes)
         .hasSameSizeAs(cookbook.lines().filter(line -> line.startsWith("`POST ")).toList());
@@ -69,6 +71,36 @@ final class CookbookIT {
     }
   }
 
+  @Test
+  void noRecipeMatchesItsCounterexample(@TempDir Path directory) throws IOException {
+    List<String> sections =
+        Stream.of(Files.readString(COOKBOOK_FILE).split("\n## "))
+            .filter(section -> RECIPE.matcher(section).find())
+            .filter(section -> !section.startsWith("The example graph"))
+            .toList();
+    assertThat(sections).hasSameSizeAs(CookbookCounterexample.ALL);
+
+    try (TestCluster cluster = TestCluster.start(directory, options -> options.setNodeCount(1))) {
+      for (int index = 0; index < sections.size(); index++) {
+        CookbookCounterexample counterexample = CookbookCounterexample.ALL.get(index);
+        assertThat(sections.get(index)).startsWith(counterexample.heading());
+        List<MatchResult> recipes = RECIPE.matcher(sections.get(index)).results().toList();
+        assertThat(recipes).hasSameSizeAs(counterexample.responses());
+
+        counterexample.writeGraph(cluster.getClient());
+        for (int recipeIndex = 0; recipeIndex < recipes.size(); recipeIndex++) {
+          MatchResult recipe = recipes.get(recipeIndex);
+          JsonNode response =
+              cluster.sendPost(1, "/v1/" + recipe.group(1), recipe.group(2)).parseJson();
+          String expected = counterexample.responses().get(recipeIndex).replace('\'', '"');
+          assertContains(
+              response, new ObjectMapper().readTree(expected), counterexample.heading() + response);
+        }
+        counterexample.deleteGraph(cluster.getClient());
+      }
+    }
+  }
+
   private static void checkCommandOptions(TestCluster cluster) {
     JsonNode sources =
         cluster
@@ -98,6 +130,7 @@ final class CookbookIT {
           .forEach(
               field -> assertContains(actual.path(field.getKey()), field.getValue(), description));
     } else if (expected.isArray()) {
+      assertThat(actual.isArray()).as(description).isTrue();
       assertThat(actual.size()).as(description).isEqualTo(expected.size());
       IntStream.range(0, expected.size())
           .forEach(index -> assertContains(actual.path(index), expected.get(index), description));
