@@ -6,6 +6,7 @@ import io.raftgraph.protocol.wire.WireWriter;
 import java.util.Arrays;
 import java.util.Map;
 import org.agrona.UnsafeApi;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One off-heap layer of changes, with a node for each changed row and list. A list has a set of
@@ -208,14 +209,14 @@ final class Delta {
     edgeCountChanges[list.getDirectionOrdinal()]++;
   }
 
-  /** Returns false if this layer has no record with the identity of {@code position}. */
-  boolean removeRecord(ListId list, EdgeRecord position, SymbolTable labels) {
+  /** Returns a reused copy of this layer's record with the identity of {@code position}, if any. */
+  @Nullable EdgeRecord removeRecord(ListId list, EdgeRecord position, SymbolTable labels) {
     long node = findList(list);
-    if (node == NULL || !records.removeIdentity(node, position, labels)) {
-      return false;
+    EdgeRecord removed = node == NULL ? null : records.removeIdentity(node, position, labels);
+    if (removed != null) {
+      edgeCountChanges[list.getDirectionOrdinal()]--;
     }
-    edgeCountChanges[list.getDirectionOrdinal()]--;
-    return true;
+    return removed;
   }
 
   /** Cancels the record of an older layer at {@code position}. */

@@ -26,6 +26,7 @@ public final class GraphStore extends GraphView implements AutoCloseable {
   private final StoreLock lock = new StoreLock();
   private final MutationQueue queue;
   private final RowFinder rowFinder = new RowFinder();
+  private final EdgeMoves edgeMoves = new EdgeMoves();
   private final List<MutationListener> listeners = new CopyOnWriteArrayList<>();
 
   private Snapshot snapshot;
@@ -72,6 +73,11 @@ public final class GraphStore extends GraphView implements AutoCloseable {
     int hash = VertexIds.hash(vertex);
     applyQueueFor(hash, false);
     return rowFinder.containsEndpoint(this, vertex, hash);
+  }
+
+  /** Returns the moves of the applied mutations, which exclude those in the queue. */
+  public EdgeMoves getEdgeMoves() {
+    return edgeMoves;
   }
 
   /** Returns the receiver of mutations. A shared store accepts them only in {@link #runUpdate}. */

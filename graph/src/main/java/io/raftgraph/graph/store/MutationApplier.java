@@ -29,6 +29,7 @@ final class MutationApplier {
   private final EdgeRecord position = new EdgeRecord();
   private final WireWriter positionBuffer = new WireWriter();
   private final Slice properties = new Slice();
+  private final Slice label = new Slice();
   private final CacheLineLoader loader = new CacheLineLoader();
   private final EdgePrefetcher lookupPrefetcher = new EdgePrefetcher();
   private final MergedListReader listReader = new MergedListReader();
@@ -109,10 +110,11 @@ final class MutationApplier {
       return end;
     }
     record.wrap(array, bodyOffset);
-    if (kind != INSERT_EDGE) {
-      removeExistingEdge(store);
-    }
+    long oldTimestampMs = kind == INSERT_EDGE ? record.timestampMs : removeExistingEdge(store);
     if (kind != DELETE_EDGE) {
+      if (oldTimestampMs != record.timestampMs) {
+        recordMove(store, oldTimestampMs);
+      }
       store.deltas[0].insertEdge(
           list, nodes[edgeIndex], blocks[edgeIndex], record, store.labels, loader);
     }
@@ -128,18 +130,34 @@ final class MutationApplier {
     delta.vertexCountChange += Long.signum(version) - Long.signum(oldVersion);
   }
 
-  private void removeExistingEdge(GraphStore store) {
+  private void recordMove(GraphStore store, long oldTimestampMs) {
+    Slice listKey = list.listKey();
+    store
+        .getEdgeMoves()
+        .addMove(
+            list.vertexHash,
+            ListId.getDirection(listKey),
+            ListId.getLabel(listKey, store.labels, label),
+            oldTimestampMs,
+            record.timestampMs);
+  }
+
+  /** Returns the timestamp of the removed edge, or that of {@link #record} if there was none. */
+  private long removeExistingEdge(GraphStore store) {
     EdgeRecord identity = encodePosition(0);
-    if (store.deltas[0].removeRecord(list, identity, store.labels)) {
-      return;
+    EdgeRecord removed = store.deltas[0].removeRecord(list, identity, store.labels);
+    if (removed != null) {
+      return removed.timestampMs;
     }
     listReader.locate(store, list);
     EdgeRecord existing = listReader.findIdentity(identity);
-    if (existing != null) {
-      listReader.markDeleted(existing);
-      store.deltas[0].insertTombstone(
-          list, encodePosition(existing.timestampMs), store.labels, loader);
+    if (existing == null) {
+      return record.timestampMs;
     }
+    listReader.markDeleted(existing);
+    store.deltas[0].insertTombstone(
+        list, encodePosition(existing.timestampMs), store.labels, loader);
+    return existing.timestampMs;
   }
 
   /** Returns the position with {@code timestampMs} and the identity of {@link #record}. */

@@ -176,10 +176,10 @@ final class RecordSets {
     UnsafeApi.putShort(set + LAST_RECORD_BYTES, (short) Math.min(record.length(), MAX_BLOCK_BYTES));
   }
 
-  /** Removes the record with the identity of {@code position}; returns whether there was one. */
-  boolean removeIdentity(long set, EdgeRecord position, SymbolTable labels) {
+  /** Removes the record with the identity of {@code position}, and returns a reused copy of it. */
+  @Nullable EdgeRecord removeIdentity(long set, EdgeRecord position, SymbolTable labels) {
     if (!findIdentity(set, position, mutationReader)) {
-      return false;
+      return null;
     }
     long block = mutationReader.getBlock();
     EdgeRecord record = mutationReader.record;
@@ -193,7 +193,7 @@ final class RecordSets {
       RecordBlocks.setNext(findBlock(set, record, labels), RecordBlocks.getNext(block));
       RecordBlocks.recycleBuffer(arena, block);
     }
-    return true;
+    return record;
   }
 
   private static boolean precedesAll(long set, EdgeRecord position) {
