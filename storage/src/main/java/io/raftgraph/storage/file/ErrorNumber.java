@@ -11,6 +11,7 @@ import java.lang.foreign.ValueLayout;
  */
 enum ErrorNumber {
   EIO(5),
+  EINVAL(22),
   ENFILE(23),
   EMFILE(24),
   ENOSPC(28),

@@ -2,6 +2,7 @@ package io.raftgraph.storage.file;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
@@ -41,10 +42,18 @@ public final class PrivateFiles {
     }
   }
 
-  /** Makes the content of a file, or the entries of a directory, durable. */
+  /**
+   * Makes the content of a file, or the entries of a directory, durable. Skips a directory that the
+   * user may not read or whose file system has no directory {@code fsync}: no retry could succeed.
+   */
   public static void syncPath(Path path) throws IOException {
     try (FileChannel channel = FileChannel.open(path)) {
       channel.force(true);
+    } catch (IOException e) {
+      boolean isUnsupported = e instanceof AccessDeniedException || ErrorNumber.EINVAL.isCauseOf(e);
+      if (!isUnsupported || !Files.isDirectory(path)) {
+        throw e;
+      }
     }
   }
 
