@@ -3,6 +3,7 @@ package io.raftgraph.cli.security;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.raftgraph.cli.common.CommandException;
+import io.raftgraph.server.config.TlsHostNames;
 import io.raftgraph.server.security.AccessTokens;
 import io.raftgraph.storage.file.PrivateFiles;
 import java.io.IOException;
@@ -119,6 +120,10 @@ public final class CertificatesCommand implements Callable<Integer> {
           "--host must list DNS names other than 'ca', or IP addresses, without ports, but is '"
               + text
               + "'");
+    }
+    if (!hosts.stream().allMatch(TlsHostNames::isVerifiable)) {
+      throw new ParameterException(
+          command.commandLine(), "--host is '" + text + "', but " + TlsHostNames.RULE);
     }
     if (!renew && Files.exists(authority.getCertificateFile(hosts.getFirst()))) {
       throw new CommandException(

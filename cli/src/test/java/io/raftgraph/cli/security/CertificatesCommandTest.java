@@ -18,7 +18,15 @@ class CertificatesCommandTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"--host=db2:7400", "--host=db2,127.0.0.1:7400", "--validity=0s", "--host=db1,db2"})
+      strings = {
+        "--host=db2:7400",
+        "--host=db2,127.0.0.1:7400",
+        "--validity=0s",
+        "--host=db1,db2",
+        "--host=graph_db2",
+        "--host=db2,db..example",
+        "--host=db2-"
+      })
   void invalidOptionCreatesNoFile(String option) {
     assertThat(issueCertificates(option)).isEqualTo(2);
     assertThat(directory).isEmptyDirectory();

@@ -6,6 +6,7 @@ import io.raftgraph.engine.runtime.Setting;
 import io.raftgraph.engine.runtime.Settings;
 import io.raftgraph.protocol.v1.NodeInfo;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
@@ -61,6 +62,9 @@ public record ServerConfig(Settings settings, Path baseDirectory) {
           "setting 'node.connection_idle_timeout' must be at least 1s");
     }
     config.validateSecurity();
+    if (config.isTlsEnabled()) {
+      config.validateTlsHosts();
+    }
     for (ListenerSettings listener : ServerSettings.LISTENERS) {
       config.validateListener(listener, allowInsecure);
     }
@@ -115,6 +119,21 @@ public record ServerConfig(Settings settings, Path baseDirectory) {
         .isPresent()) {
       throw new ConfigurationException(
           "setting 'security.root_token_hash' must be a SHA-256 hash: 64 lowercase hexadecimal digits");
+    }
+  }
+
+  private void validateTlsHosts() {
+    for (ListenerSettings listener : List.of(ServerSettings.GRPC, ServerSettings.PEER)) {
+      validateTlsHost(listener.advertisedAddress(), listener.getAdvertisedAddress(settings));
+    }
+    settings.get(ServerSettings.SEEDS).forEach(seed -> validateTlsHost(ServerSettings.SEEDS, seed));
+  }
+
+  private static void validateTlsHost(Setting<?> setting, HostPort address) {
+    if (!TlsHostNames.isVerifiable(address.host())) {
+      throw new ConfigurationException(
+          "setting '%s' has the host '%s', but %s"
+              .formatted(setting.key(), address.host(), TlsHostNames.RULE));
     }
   }
 

@@ -3,12 +3,17 @@ package io.raftgraph.server.security;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.NetUtil;
+import io.raftgraph.server.config.TlsHostNames;
+import java.net.IDN;
 import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Locale;
+import java.util.regex.Pattern;
 import javax.net.ssl.SSLPeerUnverifiedException;
+import org.bouncycastle.asn1.x500.RDN;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x500.style.BCStyle;
 import org.bouncycastle.asn1.x500.style.IETFUtils;
@@ -16,7 +21,8 @@ import org.bouncycastle.asn1.x509.GeneralName;
 
 /**
  * Matches the certificate of a dialing node against a host, by the rules that the JDK applies to an
- * accepting node. The JDK offers that check only during a client's handshake.
+ * accepting node. The JDK offers that check only during a client's handshake, with which {@code
+ * CertificateHostsTest} compares this class.
  */
 public final class CertificateHosts {
   private CertificateHosts() {}
@@ -45,13 +51,26 @@ public final class CertificateHosts {
               name -> Arrays.equals(address, NetUtil.createByteArrayFromIpAddressString(name)));
     }
     List<String> names = readAlternativeNames(certificate, GeneralName.dNSName);
-    String hostName = host.endsWith(".") ? host.substring(0, host.length() - 1) : host;
-    return (names.isEmpty() ? readCommonNames(certificate) : names)
-        .stream()
-            .anyMatch(
-                name ->
-                    hostName.matches(
-                        "(?i)\\Q" + name.replace("\\", "/").replace("*", "\\E[^.]*\\Q") + "\\E"));
+    return TlsHostNames.isVerifiable(host)
+        && (names.isEmpty() ? readCommonName(certificate) : names)
+            .stream().anyMatch(name -> matchesName(TlsHostNames.removeRootLabel(host), name));
+  }
+
+  /** A wildcard counts only in the leftmost label of a {@code name} with further labels. */
+  private static boolean matchesName(String host, String name) {
+    if (!TlsHostNames.isDomainName(name.replace('*', 'z'))) {
+      return false;
+    }
+    String normalizedName = normalizeName(name);
+    int labelEnd = Math.max(0, normalizedName.indexOf('.'));
+    String labelPattern =
+        Pattern.quote(normalizedName.substring(0, labelEnd)).replace("*", "\\E[^.]*\\Q");
+    return normalizeName(host)
+        .matches(labelPattern + Pattern.quote(normalizedName.substring(labelEnd)));
+  }
+
+  private static String normalizeName(String name) {
+    return IDN.toUnicode(name).toLowerCase(Locale.ROOT);
   }
 
   private static List<String> readAlternativeNames(X509Certificate certificate, int type)
@@ -65,11 +84,13 @@ public final class CertificateHosts {
             .toList();
   }
 
-  private static List<String> readCommonNames(X509Certificate certificate) {
-    return Arrays.stream(
-            X500Name.getInstance(certificate.getSubjectX500Principal().getEncoded())
-                .getRDNs(BCStyle.CN))
-        .map(name -> IETFUtils.valueToString(name.getFirst().getValue()))
-        .toList();
+  /** Returns the most specific common name, if there is one. */
+  private static List<String> readCommonName(X509Certificate certificate) {
+    RDN[] names =
+        X500Name.getInstance(certificate.getSubjectX500Principal().getEncoded())
+            .getRDNs(BCStyle.CN);
+    return names.length == 0
+        ? List.of()
+        : List.of(IETFUtils.valueToString(names[names.length - 1].getFirst().getValue()));
   }
 }

@@ -52,6 +52,17 @@ class ServerConfigTest {
     assertThat(load("---\n" + MINIMAL + "---\n", Map.of(), false).getNodeId()).isEqualTo(1);
   }
 
+  @ParameterizedTest
+  @CsvSource({"grpc.advertised_address", "peer.advertised_address", "cluster.seeds"})
+  void hostThatTlsCannotVerifyIsRefusedOnlyWithTls(String key) throws IOException {
+    String yaml = MINIMAL + key + ": graph_db1:7402\n";
+    String tls = "security: {certificate: a, private_key: b, ca_certificate: c}";
+
+    assertThat(load(yaml, Map.of(), false).isTlsEnabled()).isFalse();
+    assertThatThrownBy(() -> load(yaml + tls, Map.of(), false))
+        .hasMessageContainingAll(key, "graph_db1");
+  }
+
   @Test
   void shippedConfigurationIsValid() {
     assertThat(ServerConfig.load(Path.of("../conf/raftgraph.yaml"), Map.of(), false).getNodeId())
