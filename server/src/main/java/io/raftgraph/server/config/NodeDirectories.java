@@ -19,6 +19,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.UUID;
@@ -31,6 +32,14 @@ public final class NodeDirectories implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(NodeDirectories.class);
   private static final String LOCK_FILE = "node.lock";
   private static final String IDENTITY_FILE = "node.identity";
+  private static final String FORMAT_KEY = "format.version";
+
+  /**
+   * The formats that this release opens; it records the last. A release adds one if it writes
+   * anything that its predecessor cannot read. Releases up to 0.3.0 open only format 1.
+   */
+  private static final List<String> FORMAT_VERSIONS = List.of("1", "2");
+
   private static final String WITNESS_LOCATION_FILE = "witness.location";
   private static final Path SHARED_MEMORY = Path.of("/dev/shm");
 
@@ -53,7 +62,8 @@ public final class NodeDirectories implements Closeable {
   /**
    * Creates and locks the directories of {@code config}.
    *
-   * @throws ConfigurationException if the data directory is in use, or belongs to another node
+   * @throws ConfigurationException if the data directory is in use, has a later format, or belongs
+   *     to another node
    */
   public static NodeDirectories open(ServerConfig config) {
     Path dataDirectory = config.getDataDirectory();
@@ -127,31 +137,42 @@ public final class NodeDirectories implements Closeable {
     lockFile.close();
   }
 
+  /** Checks the format and the owner of the data directory, and then records this format. */
   private static void verifyIdentity(ServerConfig config) throws IOException {
     FileSystem fileSystem = new LocalFileSystem(config.getDataDirectory());
     Properties expected = new Properties();
-    expected.setProperty("format.version", "1");
     expected.setProperty(ServerSettings.CLUSTER_NAME.key(), config.getClusterName());
     expected.setProperty(ServerSettings.NODE_ID.key(), Integer.toString(config.getNodeId()));
     // Without the file, the engine still checks the node id, and the peers check the cluster id.
     byte[] content = readIntactFile(fileSystem, IDENTITY_FILE, "identity");
-    if (content == null) {
+    Properties actual = new Properties();
+    if (content != null) {
+      actual.load(new ByteArrayInputStream(content));
+      checkFormat(config.getDataDirectory(), actual.getProperty(FORMAT_KEY, ""));
+      checkIdentity(config.getDataDirectory(), actual, expected);
+    }
+    expected.setProperty(FORMAT_KEY, FORMAT_VERSIONS.getLast());
+    if (!expected.equals(actual)) {
       var output = new ByteArrayOutputStream();
       expected.store(output, null);
       SmallFiles.write(fileSystem, IDENTITY_FILE, output.toByteArray());
-      return;
     }
-    Properties actual = new Properties();
-    actual.load(new ByteArrayInputStream(content));
+  }
+
+  private static void checkFormat(Path dataDirectory, String version) {
+    if (!FORMAT_VERSIONS.contains(version)) {
+      throw new ConfigurationException(
+          "the data directory %s has format version %s, but this release reads only the versions %s; a later release has opened it, so start that release, or restore a backup into an empty directory"
+              .formatted(dataDirectory, version, FORMAT_VERSIONS));
+    }
+  }
+
+  private static void checkIdentity(Path dataDirectory, Properties actual, Properties expected) {
     for (String key : expected.stringPropertyNames()) {
       if (!expected.getProperty(key).equals(actual.getProperty(key))) {
         throw new ConfigurationException(
             "the data directory %s was created with %s '%s', but this node has '%s'; correct the configuration or use an empty directory"
-                .formatted(
-                    config.getDataDirectory(),
-                    key,
-                    actual.getProperty(key),
-                    expected.getProperty(key)));
+                .formatted(dataDirectory, key, actual.getProperty(key), expected.getProperty(key)));
       }
     }
   }
