@@ -14,6 +14,7 @@ import io.raftgraph.protocol.v1.DescribeNodeResponse;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.InitRequest;
 import io.raftgraph.protocol.v1.InitResponse;
+import io.raftgraph.protocol.v1.NodeInfo;
 import io.raftgraph.protocol.v1.PrepareInitRequest;
 import io.raftgraph.protocol.v1.PrepareInitResponse;
 import io.raftgraph.server.config.HostPort;
@@ -22,12 +23,8 @@ import io.raftgraph.server.config.ServerSettings;
 import io.raftgraph.server.loop.ServerLoop;
 import io.raftgraph.server.peer.DiscoveryHistory;
 import io.raftgraph.server.peer.PeerSockets;
-import io.raftgraph.storage.file.CorruptFileException;
-import io.raftgraph.storage.file.FileSystem;
-import io.raftgraph.storage.file.SmallFiles;
-import java.nio.ByteBuffer;
+import io.raftgraph.server.security.InitPermit;
 import java.security.SecureRandom;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -36,6 +33,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,16 +48,13 @@ final class EngineStarter {
   private static final long FIRST_SEED_TIMEOUT_SECONDS = 5;
   private static final long INIT_WINDOW_NS = TimeUnit.MINUTES.toNanos(1);
 
-  /** Exists from {@code PrepareInit} until the cluster map is stored. */
-  private static final String NONCE_FILE = "init.nonce";
-
   private final ServerConfig config;
   private final NodeConfig nodeConfig;
   private final Platform platform;
   private final long initNonce = new SecureRandom().nextLong();
 
-  /** The nonces of earlier processes, any of which may have founded a cluster and saved writes. */
-  private final List<Long> earlierNonces;
+  private final InitPreparation preparation;
+  private final InitPermit permit;
 
   private final CompletableFuture<Supplier<Engine>> decision = new CompletableFuture<>();
   private final CompletableFuture<Boolean> serving = new CompletableFuture<>();
@@ -69,7 +64,7 @@ final class EngineStarter {
   private volatile @Nullable ClusterMap foundingMap;
 
   /** The nodes of a new cluster, which are polled like seeds. */
-  private volatile List<HostPort> foundingPeers = List.of();
+  private volatile List<HostPort> foundingPeers;
 
   private volatile boolean isFounder;
   private volatile long clusterId;
@@ -79,7 +74,9 @@ final class EngineStarter {
     this.config = config;
     this.nodeConfig = new NodeConfig(config.getNodeId(), loopCount, config.settings());
     this.platform = platform;
-    earlierNonces = readNonces(platform.getFileSystem());
+    preparation = new InitPreparation(platform);
+    permit = new InitPermit(config.getDataDirectory());
+    foundingPeers = preparation.getPeers();
     Engine.loadClusterMap(nodeConfig, platform)
         .ifPresent(map -> selectCluster(map, () -> Engine.open(nodeConfig, platform)));
   }
@@ -136,11 +133,8 @@ final class EngineStarter {
     if (foundingMap != null && foundingMap.getInitNoncesList().contains(initNonce)) {
       sockets.getDiscoveryHistory().markComplete();
     }
-    FileSystem fileSystem = platform.getFileSystem();
-    if (fileSystem.exists(NONCE_FILE)) {
-      fileSystem.delete(NONCE_FILE);
-      fileSystem.syncDirectory("");
-    }
+    preparation.deleteFiles();
+    permit.revoke();
     return engine;
   }
 
@@ -152,8 +146,9 @@ final class EngineStarter {
         loop.scheduleWithFixedDelay(
             () -> {
               if (isNeeded.getAsBoolean()) {
-                seeds.forEach(seed -> querySeed(sockets, loop, seed));
-                foundingPeers.forEach(peer -> querySeed(sockets, loop, peer));
+                Stream.concat(seeds.stream(), foundingPeers.stream())
+                    .distinct()
+                    .forEach(address -> querySeed(sockets, loop, address));
               } else {
                 ended.complete(true);
               }
@@ -167,6 +162,12 @@ final class EngineStarter {
   /** Returns whether this process took part in creating the cluster. */
   boolean isFounder() {
     return isFounder;
+  }
+
+  /** Returns whether the node is permitted to create a cluster, or has just created one. */
+  boolean acceptsRootToken() {
+    // In this order, because isFounder is set before the decision.
+    return (permit.isGranted() && !decision.isDone()) || isFounder;
   }
 
   /** Answers the {@code Init} call, if there was one. */
@@ -203,16 +204,26 @@ final class EngineStarter {
 
   private synchronized void prepareInit(PrepareInitRequest request, RequestContext context) {
     requireUndecided();
+    List<HostPort> peers = parsePeerAddresses(request.getPeerAddressesList());
     reserveForNodes(new TreeSet<>(request.getNodesList()));
-    // An earlier nonce stays stored, because another node may have accepted a map with it.
-    ByteBuffer nonces = ByteBuffer.allocate((earlierNonces.size() + 1) * Long.BYTES);
-    earlierNonces.forEach(nonces::putLong);
-    SmallFiles.write(platform.getFileSystem(), NONCE_FILE, nonces.putLong(initNonce).array());
+    preparation.store(initNonce, peers);
+    foundingPeers = peers;
     // Otherwise repeated calls would keep an emptied node out of its cluster.
     if (!isMemberOfSeedCluster) {
       joinAllowedAtNs = System.nanoTime() + INIT_WINDOW_NS;
     }
     context.respond(PrepareInitResponse.newBuilder().setNonce(initNonce).build());
+  }
+
+  private List<HostPort> parsePeerAddresses(List<String> addresses) {
+    try {
+      return addresses.stream()
+          .filter(address -> !address.equals(config.createNodeInfo().getPeerAddress()))
+          .map(HostPort::parse)
+          .toList();
+    } catch (IllegalArgumentException e) {
+      throw new RaftGraphException(ErrorCode.INVALID_ARGUMENT, "peer_addresses: " + e.getMessage());
+    }
   }
 
   /**
@@ -244,7 +255,7 @@ final class EngineStarter {
           ErrorCode.INVALID_ARGUMENT,
           "node "
               + config.getNodeId()
-              + " is not in cluster_map, or since PrepareInit has lost its data directory or, with replica_count 1, restarted");
+              + " is not in cluster_map, or since PrepareInit has lost its data directory or, with replica_count 1, been rebooted");
     }
     if (mustFetchMap(request.getClusterMap())) {
       LOG.info(
@@ -260,10 +271,12 @@ final class EngineStarter {
 
   /**
    * After a restart, the disk may be a copy from before saved writes. Only another replica can then
-   * refuse an empty log, so {@code nonce} founds a lone replica only in the process that made it.
+   * refuse an empty log, so {@code nonce} founds a lone replica only if it is provably unused.
    */
   private boolean canFoundCluster(ClusterMap map, long nonce) {
-    return nonce == initNonce || (earlierNonces.contains(nonce) && map.getReplicaCount() > 1);
+    return nonce == initNonce
+        || preparation.isUnusedNonce(nonce)
+        || (preparation.isEarlierNonce(nonce) && map.getReplicaCount() > 1);
   }
 
   /**
@@ -279,10 +292,7 @@ final class EngineStarter {
   }
 
   private List<HostPort> listPeerAddresses(ClusterMap map) {
-    return map.getNodesList().stream()
-        .filter(node -> node.getId() != config.getNodeId())
-        .map(node -> HostPort.parse(node.getPeerAddress()))
-        .toList();
+    return parsePeerAddresses(map.getNodesList().stream().map(NodeInfo::getPeerAddress).toList());
   }
 
   private void foundCluster(ClusterMap map, long nonce, boolean isNewCluster) {
@@ -303,19 +313,6 @@ final class EngineStarter {
     return nonce == initNonce
         && map.getVersion() == 1
         && map.getNodesList().contains(config.createNodeInfo());
-  }
-
-  private static List<Long> readNonces(FileSystem fileSystem) {
-    List<Long> nonces = new ArrayList<>();
-    try {
-      byte[] content = SmallFiles.read(fileSystem, NONCE_FILE);
-      for (int offset = 0; content != null && offset < content.length; offset += Long.BYTES) {
-        nonces.add(ByteBuffer.wrap(content).getLong(offset));
-      }
-    } catch (CorruptFileException e) {
-      LOG.warn("Ignoring the damaged file {}: {}", NONCE_FILE, e.getMessage());
-    }
-    return nonces;
   }
 
   private synchronized void selectCluster(ClusterMap map, Supplier<Engine> engineFactory) {

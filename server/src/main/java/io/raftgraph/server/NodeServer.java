@@ -77,8 +77,8 @@ public final class NodeServer {
   public NodeServer(ServerConfig config) {
     this.config = config;
     Settings settings = config.settings();
-    directories = NodeDirectories.open(config);
     TlsContexts tls = TlsContexts.load(config);
+    directories = NodeDirectories.open(config);
     ServerLoops loops =
         new ServerLoops(
             settings.get(ServerSettings.EVENT_LOOPS),
@@ -122,17 +122,14 @@ public final class NodeServer {
   public void start() {
     PeerSockets sockets = new PeerSockets(config, api.tls(), api.authenticator());
     if (api.authenticator().isEnabled()
-        && starter.findExistingCluster(sockets, api.loops().get(0).getIoLoop())) {
-      api.authenticator().disableBootstrap();
+        && !starter.findExistingCluster(sockets, api.loops().get(0).getIoLoop())) {
+      api.authenticator().allowBootstrapWhile(starter::acceptsRootToken);
     }
     grpcServer.start();
     HttpServer.start(
         api,
         new HttpServer.Sources(readiness::isReady, registry::scrape, HttpSubscriber::openStream));
     Engine engine = starter.awaitEngine(sockets, api.loops().get(0).getIoLoop());
-    if (!starter.isFounder()) {
-      api.authenticator().disableBootstrap();
-    }
     CredentialStore.install(engine, api.authenticator());
     // Peers refuse a replacement on a new host until replace-node has described it.
     starter.pollSeeds(

@@ -18,6 +18,7 @@ import picocli.CommandLine.Command;
     name = "admin",
     description = "Create, secure and change a cluster.",
     subcommands = {
+      AllowInitCommand.class,
       InitCommand.class,
       TtlCommand.class,
       AddNodeCommand.class,

@@ -28,7 +28,7 @@ public final class ClusterInitializer {
 
   /**
    * Creates a cluster of the nodes at {@code addresses}. No node changes unless all of them are
-   * reachable and empty. A node that misses the final step obtains the map from its seeds.
+   * reachable and empty. A node that misses the final step obtains the map from the others.
    */
   public static ClusterMap createCluster(
       ClientBuilder client, List<String> addresses, int shardCount, int replicaCount) {
@@ -60,6 +60,8 @@ public final class ClusterInitializer {
                     NodeServiceGrpc.getPrepareInitMethod(),
                     PrepareInitRequest.newBuilder()
                         .addAllNodes(nodes.stream().map(node -> node.getNode().getId()).toList())
+                        .addAllPeerAddresses(
+                            nodes.stream().map(node -> node.getNode().getPeerAddress()).toList())
                         .build()));
     ClusterMap map =
         placement.toBuilder()

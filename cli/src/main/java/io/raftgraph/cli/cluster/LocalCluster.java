@@ -8,6 +8,7 @@ import io.raftgraph.protocol.v1.NodeInfo;
 import io.raftgraph.server.config.ConfigFile;
 import io.raftgraph.server.config.NodeDirectories;
 import io.raftgraph.server.config.ServerConfig;
+import io.raftgraph.server.security.InitPermit;
 import io.raftgraph.storage.file.LocalFileSystem;
 import io.raftgraph.storage.file.PrivateFiles;
 import java.io.IOException;
@@ -275,6 +276,7 @@ public final class LocalCluster {
   }
 
   private void initialize(ClusterOptions options) {
+    getNodes().forEach(node -> new InitPermit(Path.of(node.dataDirectory())).grant());
     launchNodes(getNodeIds());
     getNodeIds().forEach(id -> awaitNode(id, "listen", ClusterReadiness::isListening));
     int replicaCount =

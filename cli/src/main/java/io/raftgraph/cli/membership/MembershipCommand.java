@@ -59,20 +59,8 @@ abstract class MembershipCommand implements Runnable {
 
   /** Returns the node at {@code address}, which must be empty or already in this cluster. */
   final NodeInfo describeNode(HostPort address) {
-    DescribeNodeResponse candidate;
-    try {
-      candidate = ClusterInitializer.describeNode(connection.createBuilder(), address.toString());
-    } catch (RaftGraphException e) {
-      if (e.getCode() == ErrorCode.UNAUTHENTICATED) {
-        output
-            .getErrorWriter()
-            .println(
-                "The node at "
-                    + address
-                    + " does not know the token. An empty node learns the admin tokens from its cluster.seeds.");
-      }
-      throw e;
-    }
+    DescribeNodeResponse candidate =
+        ClusterInitializer.describeNode(connection.createBuilder(), address.toString());
     DescribeNodeResponse member;
     try (RaftGraphClient client = connection.connect()) {
       member =

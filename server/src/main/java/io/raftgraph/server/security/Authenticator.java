@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +27,7 @@ public final class Authenticator {
   private final CredentialLease lease;
   private final boolean allowsUnconfirmedRecovery;
   private volatile boolean isLoaded;
-  private volatile boolean isBootstrapAllowed = true;
+  private volatile BooleanSupplier isBootstrapAllowed = () -> false;
 
   /** Creates an authenticator that accepts every caller if {@code rootTokenHash} is empty. */
   public Authenticator(
@@ -59,9 +60,12 @@ public final class Authenticator {
     return principal;
   }
 
-  /** Stops accepting the configured root token, which the node's cluster may have revoked. */
-  public void disableBootstrap() {
-    isBootstrapAllowed = false;
+  /**
+   * Accepts the configured root token for node calls while {@code condition} holds and no
+   * credentials are loaded. Otherwise the node's cluster may have revoked that token.
+   */
+  public void allowBootstrapWhile(BooleanSupplier condition) {
+    isBootstrapAllowed = condition;
   }
 
   /** Returns false while valid tokens are refused with {@code UNAVAILABLE}. */
@@ -81,13 +85,16 @@ public final class Authenticator {
   /**
    * Returns the caller that sent the header {@code authorization}, without checking its roles.
    *
-   * @param isNodeCall accepts the root token on a node that knows of no cluster
+   * @param isNodeCall accepts the root token as {@link #allowBootstrapWhile} describes
    */
   public Principal authenticate(@Nullable String authorization, boolean isNodeCall) {
-    if (!isLoaded && isEnabled() && authorization != null && !(isNodeCall && isBootstrapAllowed)) {
+    if (!isLoaded
+        && isEnabled()
+        && authorization != null
+        && !(isNodeCall && isBootstrapAllowed.getAsBoolean())) {
       throw new RaftGraphException(
           ErrorCode.UNAVAILABLE,
-          "this node has not yet loaded the credentials of its cluster; retry, or create the cluster with 'raftgraph admin init'");
+          "this node has not yet loaded the credentials of its cluster; retry. An empty node learns the admin tokens from its cluster.seeds. To create a cluster, run 'raftgraph admin allow-init' on each machine, and then 'raftgraph admin init'");
     }
     if (root.isEmpty()) {
       return Principal.ANONYMOUS;
@@ -167,7 +174,7 @@ public final class Authenticator {
                     : new Principal(
                         credential.getName(),
                         credential.getRolesList(),
-                        () -> lease.isValid() || (!isLoaded && isBootstrapAllowed),
+                        () -> lease.isValid() || (!isLoaded && isBootstrapAllowed.getAsBoolean()),
                         allowsUnconfirmedRecovery));
           }
         });

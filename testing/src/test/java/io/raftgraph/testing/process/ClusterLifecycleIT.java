@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.raftgraph.cli.cluster.ClusterInitializer;
+import io.raftgraph.cli.cluster.ClusterReadiness;
 import io.raftgraph.cli.cluster.Directories;
 import io.raftgraph.cli.cluster.LocalCluster;
+import io.raftgraph.cli.cluster.LocalNode;
 import io.raftgraph.cli.cluster.Polling;
 import io.raftgraph.cli.common.ClientCredentials;
 import io.raftgraph.client.ClientBuilder;
@@ -15,7 +17,6 @@ import io.raftgraph.protocol.v1.InitRequest;
 import io.raftgraph.protocol.v1.NodeServiceGrpc;
 import io.raftgraph.protocol.v1.PrepareInitRequest;
 import io.raftgraph.server.config.NodeDirectories;
-import io.raftgraph.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,6 +27,8 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Interrupted, repeated and concurrent commands that create, start and resize a cluster. */
 class ClusterLifecycleIT {
@@ -42,6 +45,25 @@ class ClusterLifecycleIT {
       launcher.awaitComplete();
       // An Init that is merely late succeeds too.
       sendInit(launcher, 4, requests);
+    }
+  }
+
+  @Test
+  void nodesWithoutSeedsCompleteAnInterruptedInitAfterARestart() {
+    try (TestCluster cluster =
+        TestCluster.start(directory, options -> options.putSetting("cluster.seeds", ""))) {
+      LocalCluster launcher = cluster.getLauncher();
+      List<InitRequest> requests = prepareInit(launcher, 3);
+      cluster.killNodes(3);
+      sendInit(launcher, 1, requests);
+      launcher.launchNodes(List.of(3));
+
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .until(
+              () ->
+                  ClusterReadiness.isClusterComplete(
+                      launcher.createClientBuilder(), launcher.getNode(1).grpcAddress()));
     }
   }
 
@@ -152,7 +174,6 @@ class ClusterLifecycleIT {
   }
 
   @Test
-  @ExpectedFailure("with one replica, admin init does not end if two nodes restart during it")
   void nodeFoundsItsGroupsIfAllNodesRestartDuringInit() {
     try (TestCluster cluster = TestCluster.start(directory, options -> options.setNodeCount(2))) {
       LocalCluster launcher = cluster.getLauncher();
@@ -222,8 +243,10 @@ class ClusterLifecycleIT {
     }
   }
 
-  @Test
-  void loneReplicaThatReturnsToItsPreparedDiskDoesNotStartEmpty() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void loneReplicaThatReturnsToItsPreparedDiskDoesNotStartEmpty(boolean isRebooted)
+      throws IOException {
     try (TestCluster cluster = TestCluster.start(directory, options -> options.setNodeCount(2))) {
       LocalCluster launcher = cluster.getLauncher();
       List<InitRequest> requests = prepareInit(launcher, 1);
@@ -232,7 +255,11 @@ class ClusterLifecycleIT {
       sendInit(launcher, 1, requests);
       launcher.awaitComplete();
       cluster.killNodes(2);
-      deleteDisk(launcher, 2);
+      if (isRebooted) {
+        deleteDisk(launcher, 2);
+      } else {
+        Directories.deleteTree(dataDirectory);
+      }
       Files.write(Files.createDirectories(dataDirectory).resolve("init.nonce"), nonceFile);
 
       cluster.startNodes(2);
@@ -381,6 +408,10 @@ class ClusterLifecycleIT {
                             NodeServiceGrpc.getPrepareInitMethod(),
                             PrepareInitRequest.newBuilder()
                                 .addAllNodes(launcher.getNodeIds())
+                                .addAllPeerAddresses(
+                                    launcher.getNodes().stream()
+                                        .map(LocalNode::peerAddress)
+                                        .toList())
                                 .build())
                         .getNonce())
             .toList();
