@@ -4,10 +4,17 @@ groups:
   - name: raftgraph
     rules:
       - alert: ShardWithoutLeader
-        expr: raftgraph_replicas_leaderless > 0
+        expr: raftgraph_replicas_leaderless > 0 or raftgraph_shards_unreachable > 0
         for: 30s
         labels: {severity: critical}
-        annotations: {summary: "{{ $value }} replicas on {{ $labels.instance }} have no leader"}
+        annotations: {summary: "{{ $labels.instance }} reaches no leader of {{ $value }} shards"}
+
+      # With tokens, a node that reaches no majority refuses scrapes, which ends all alerts on its metrics.
+      - alert: MajorityUnavailable
+        expr: avg(up{job="raftgraph"}) <= 0.5
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "At least half of the nodes are down or reach no majority"}
 
       - alert: WritesRefused
         expr: raftgraph_disk_full > 0 or raftgraph_memory_limit_ratio >= 1

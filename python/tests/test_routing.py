@@ -2,6 +2,8 @@
 
 import asyncio
 
+import pytest
+
 from raftgraph import _schema
 from raftgraph._routing import Router
 
@@ -27,3 +29,26 @@ def test_older_map_of_a_seed_that_has_left_the_cluster_is_ignored():
         return addresses, router.table.cluster_map.version
 
     assert asyncio.run(fetch_twice()) == (["seed:1", "member:1"], 2)
+
+
+class PartitionedChannels(FakeChannels):
+    """The node at `silent:1` never answers, and only the one at `connected:1` is not isolated."""
+
+    async def call_unary(self, address, *_):
+        if address == "silent:1":
+            await asyncio.Event().wait()
+        return _schema.get_message_class("RoutingResponse")(isolated=address != "connected:1")
+
+
+@pytest.mark.parametrize(
+    ("other_address", "expected_address"),
+    [("connected:1", "connected:1"), ("isolated:2", "isolated:1"), ("silent:1", "isolated:1")],
+)
+def test_isolated_node_is_used_only_if_no_other_answers(other_address, expected_address):
+    async def find_address():
+        router = Router(["isolated:1", other_address], PartitionedChannels([]), timeout_s=60)
+        address = await router.find_responsive_address("isolated:1")
+        await router.close()
+        return address
+
+    assert asyncio.run(find_address()) == expected_address

@@ -1,6 +1,7 @@
 """The routing table and the cluster's clock."""
 
 import asyncio
+import math
 import random
 import re
 import time
@@ -19,6 +20,8 @@ GET_ROUTING = "ClusterService/GetRouting"
 RoutingRequest = _schema.get_message_class("RoutingRequest")
 
 _HEDGE_DELAY_S = 0.1
+# The time for which a search waits for further nodes after an isolated one has answered.
+_ISOLATED_FALLBACK_DELAY_S = 1.0
 _MIN_REFRESH_INTERVAL_S = 0.05
 _PERIODIC_REFRESH_INTERVAL_S = 3.0
 # A table of this age is replaced even by a lower version, because versions restart with a cluster.
@@ -48,7 +51,7 @@ class Router:
         """Fetches the first table. Concurrent callers share one search."""
         if self.table is None:
             if self._refresh is None or self._refresh.done():
-                self._refresh = self._tasks.start_task(self.find_responsive_address())
+                self._refresh = self._tasks.start_task(self._search(None, avoids_isolated=False))
             search = self._refresh
             await asyncio.wait([search], timeout=timeout_s)
             if not search.done():
@@ -68,12 +71,18 @@ class Router:
             self.request_refresh()
 
     async def find_responsive_address(self, first_address: str | None = None) -> str:
+        """Returns a node that has just answered, preferring one that is not isolated."""
+        return await self._search(first_address, avoids_isolated=True)
+
+    async def _search(self, first_address: str | None, *, avoids_isolated: bool) -> str:
         """Asks one node after another for the table, without waiting long for a silent one."""
         addresses = list({*self.seed_addresses, *self.addresses_by_node.values()})
         addresses.sort(key=lambda address: (address == first_address, random.random()))
-        attempts: set[asyncio.Task[str]] = set()
+        attempts: set[asyncio.Task[tuple[str, bool]]] = set()
         errors = []
-        while addresses or attempts:
+        isolated_addresses = []
+        fallback_time = math.inf
+        while (addresses or attempts) and time.monotonic() < fallback_time:
             if addresses:
                 attempts.add(self._tasks.start_task(self._fetch_table(addresses.pop())))
             finished, attempts = await asyncio.wait(
@@ -83,9 +92,16 @@ class Router:
                 if attempt.cancelled():
                     raise RaftGraphError("UNAVAILABLE", "the client is closed")
                 try:
-                    return attempt.result()
+                    address, is_isolated = attempt.result()
                 except RaftGraphError as error:
                     errors.append(error)
+                    continue
+                if not (avoids_isolated and is_isolated):
+                    return address
+                isolated_addresses.append(address)
+                fallback_time = time.monotonic() + _ISOLATED_FALLBACK_DELAY_S
+        if isolated_addresses:
+            return isolated_addresses[0]
         # A refusal, such as UNAUTHENTICATED, explains more than an unreachable node does.
         self.search_error = min(
             errors,
@@ -115,10 +131,11 @@ class Router:
         await self._tasks.cancel_tasks()
 
     async def _refresh_table(self, first_address: str | None) -> None:
-        await self.find_responsive_address(first_address)
+        await self._search(first_address, avoids_isolated=False)
         await asyncio.sleep(_MIN_REFRESH_INTERVAL_S)
 
-    async def _fetch_table(self, address: str) -> str:
+    async def _fetch_table(self, address: str) -> tuple[str, bool]:
+        """Returns `address`, and whether its node is isolated."""
         table = await self._channels.call_unary(
             address, GET_ROUTING, RoutingRequest(), self._timeout_s
         )
@@ -143,7 +160,7 @@ class Router:
                 node.id: node.grpc_address for node in table.cluster_map.nodes
             }
             self.clock.observe_time(table.cluster_time_ms)
-        return address
+        return address, table.isolated
 
 
 def _find_first_vertex(message: Any) -> Any:

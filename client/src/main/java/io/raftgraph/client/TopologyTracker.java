@@ -16,6 +16,7 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 final class TopologyTracker {
   /** The time after which a search also asks the next node. */
   private static final long HEDGE_DELAY_MS = 100;
+
+  /** The time for which a search waits for further nodes after an isolated one has answered. */
+  private static final long ISOLATED_FALLBACK_DELAY_MS = 1000;
 
   /** A table of this age is replaced even by a lower version: versions restart with a cluster. */
   private static final long VERSION_VALIDITY_MS = 2000;
@@ -74,19 +78,22 @@ final class TopologyTracker {
     if (search.isDone()) {
       List<String> addresses = listAddresses();
       Collections.shuffle(addresses);
-      search = new Search(addresses).askNextNode();
+      search = new Search(addresses, false).askNextNode();
     }
     return search;
   }
 
-  /** Returns the address of a node that has just answered, preferring the seed addresses. */
+  /**
+   * Returns the address of a node that has just answered, preferring nodes that are not isolated,
+   * and then the seed addresses.
+   */
   CompletableFuture<String> findResponsiveAddress() {
     reconnectFailedChannels();
     List<String> addresses = listAddresses();
     isolatedAddresses.retainAll(addresses);
     addresses.removeAll(isolatedAddresses);
     addresses.addAll(isolatedAddresses);
-    return new Search(addresses).askNextNode();
+    return new Search(addresses, true).askNextNode();
   }
 
   /** Makes {@link #findResponsiveAddress} ask {@code address} last. */
@@ -115,6 +122,10 @@ final class TopologyTracker {
 
   /** Fetches the table from the node at {@code address}. */
   CompletableFuture<Void> fetchTopology(String address, long fetchTimeoutMs) {
+    return fetchRouting(address, fetchTimeoutMs).thenAccept(unused -> {});
+  }
+
+  private CompletableFuture<RoutingResponse> fetchRouting(String address, long fetchTimeoutMs) {
     ManagedChannel channel = channels.getChannel(address);
     boolean wasConnected = channel.getState(false) == ConnectivityState.READY;
     return UnaryCalls.sendCall(
@@ -131,7 +142,11 @@ final class TopologyTracker {
                 channel.enterIdle();
               }
             })
-        .thenAccept(routing -> acceptRouting(routing, address));
+        .thenApply(
+            routing -> {
+              acceptRouting(routing, address);
+              return routing;
+            });
   }
 
   private void acceptRouting(RoutingResponse routing, String address) {
@@ -178,10 +193,17 @@ final class TopologyTracker {
   private final class Search {
     private final CompletableFuture<String> result = new CompletableFuture<>();
     private final Iterator<String> addresses;
+    private final boolean avoidsIsolatedNodes;
     private int remainingCount;
     private @Nullable ErrorDetail error;
 
-    Search(List<String> addresses) {
+    /** The first isolated node that answered. */
+    private @Nullable String fallbackAddress;
+
+    private @Nullable Future<?> fallbackTimer;
+
+    Search(List<String> addresses, boolean avoidsIsolatedNodes) {
+      this.avoidsIsolatedNodes = avoidsIsolatedNodes;
       this.addresses = addresses.iterator();
       remainingCount = addresses.size();
     }
@@ -190,18 +212,32 @@ final class TopologyTracker {
       if (!result.isDone() && addresses.hasNext()) {
         String address = addresses.next();
         Future<?> hedge = loop.schedule(this::askNextNode, HEDGE_DELAY_MS, TimeUnit.MILLISECONDS);
-        fetchTopology(address, timeoutMs)
+        fetchRouting(address, timeoutMs)
             .whenComplete(
-                (unused, failure) -> {
+                (routing, failure) -> {
                   hedge.cancel(false);
-                  if (failure == null) {
-                    result.complete(address);
-                  } else {
+                  if (failure != null) {
                     handleFailure(failure, address);
+                  } else if (avoidsIsolatedNodes && routing.getIsolated()) {
+                    handleIsolatedNode(address);
+                  } else {
+                    result.complete(address);
                   }
                 });
       }
       return result;
+    }
+
+    private void handleIsolatedNode(String address) {
+      String fallback = Objects.requireNonNullElse(fallbackAddress, address);
+      fallbackAddress = fallback;
+      if (fallbackTimer != null) {
+        fallbackTimer.cancel(false);
+      }
+      fallbackTimer =
+          loop.schedule(
+              () -> result.complete(fallback), ISOLATED_FALLBACK_DELAY_MS, TimeUnit.MILLISECONDS);
+      continueSearch();
     }
 
     private void handleFailure(Throwable failure, String address) {
@@ -210,11 +246,17 @@ final class TopologyTracker {
       if (error == null || (isRefusal && error.getCode() == ErrorCode.UNAVAILABLE)) {
         error = UnaryCalls.convertFailure(failure, address, ErrorCode.UNAVAILABLE);
       }
-      if (--remainingCount == 0) {
-        searchError = error;
-        result.completeExceptionally(new RaftGraphException(error));
-      } else {
+      continueSearch();
+    }
+
+    private void continueSearch() {
+      if (--remainingCount > 0) {
         askNextNode();
+      } else if (fallbackAddress != null) {
+        result.complete(fallbackAddress);
+      } else {
+        searchError = Objects.requireNonNull(error);
+        result.completeExceptionally(new RaftGraphException(searchError));
       }
     }
   }

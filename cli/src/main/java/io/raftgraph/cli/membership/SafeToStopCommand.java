@@ -2,6 +2,7 @@ package io.raftgraph.cli.membership;
 
 import io.raftgraph.cli.common.ClientOptions;
 import io.raftgraph.cli.common.OutputOptions;
+import io.raftgraph.client.RaftGraphClient;
 import io.raftgraph.protocol.v1.MembershipServiceGrpc;
 import io.raftgraph.protocol.v1.SafeToStopRequest;
 import io.raftgraph.protocol.v1.SafeToStopResponse;
@@ -31,21 +32,33 @@ public final class SafeToStopCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    SafeToStopResponse response =
-        connection.callMethod(
-            MembershipServiceGrpc.getCheckSafeToStopMethod(),
-            SafeToStopRequest.newBuilder().addAllNodes(nodeIds).build());
-    output.printMessage(response, () -> describeResponse(response));
-    return response.getSafe() ? 0 : 1;
+    try (RaftGraphClient client = connection.connect()) {
+      SafeToStopResponse response =
+          client.call(
+              MembershipServiceGrpc.getCheckSafeToStopMethod(),
+              SafeToStopRequest.newBuilder().addAllNodes(nodeIds).build());
+      output.printMessage(
+          response, () -> describeResponse(response, client.getTopology().getShardCount()));
+      return response.getSafe() ? 0 : 1;
+    }
   }
 
-  private static String describeResponse(SafeToStopResponse response) {
+  /** The group with the number {@code shardCount} is the metadata group. */
+  private static String describeGroups(List<Integer> groups, int shardCount) {
+    List<Integer> shards = groups.stream().filter(group -> group < shardCount).toList();
+    if (shards.isEmpty()) {
+      return "the metadata group";
+    }
+    return "the shards " + shards + (groups.contains(shardCount) ? " and the metadata group" : "");
+  }
+
+  private static String describeResponse(SafeToStopResponse response, int shardCount) {
     if (response.getSafe()) {
       return "Safe to stop.";
     }
     return response.getShardsAtRiskCount() > 0
-        ? "Not safe to stop: the shards "
-            + response.getShardsAtRiskList()
+        ? "Not safe to stop: "
+            + describeGroups(response.getShardsAtRiskList(), shardCount)
             + " would lack a majority of connected, caught-up replicas with the retained log; see 'raftgraph status'."
         : "Not safe to stop yet: the nodes "
             + response.getColdNodesList()

@@ -3,6 +3,7 @@ package io.raftgraph.engine.metadata;
 import io.raftgraph.engine.clock.ClockProblems;
 import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.protocol.ReplicaStatuses;
+import io.raftgraph.protocol.v1.NodeInfo;
 import io.raftgraph.protocol.v1.NodeStatus;
 import io.raftgraph.protocol.v1.Problem;
 import io.raftgraph.protocol.v1.ReplicaStatus;
@@ -10,8 +11,13 @@ import io.raftgraph.protocol.v1.ShardStatus;
 import io.raftgraph.protocol.v1.StatusResponse;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Derives from a cluster's status what is wrong and what an operator should do. */
 final class Problems {
@@ -98,8 +104,46 @@ final class Problems {
         shard -> topology.getPlacement(shard.getShard()).getJoiningNode() != Topology.NO_NODE,
         "a replica is moving to another node",
         "Wait. A move resumes by itself after a failure.");
+    problems.addAll(findRackProblems(topology));
     problems.addAll(ClockProblems.findProblems(status));
     return problems;
+  }
+
+  /** A cluster in one rack has declared no failure domains, and so has no such problem. */
+  private static List<Problem> findRackProblems(Topology topology) {
+    Map<String, Set<Integer>> nodesByRack =
+        topology.getClusterMap().getNodesList().stream()
+            .collect(
+                Collectors.groupingBy(
+                    NodeInfo::getRack,
+                    TreeMap::new,
+                    Collectors.mapping(NodeInfo::getId, Collectors.toSet())));
+    List<Problem> problems = new ArrayList<>();
+    nodesByRack.forEach(
+        (rack, nodeIds) -> {
+          IntPredicate isAffected =
+              shard -> dependsOnRack(topology.getPlacement(shard).getNodesList(), nodeIds);
+          List<Integer> shards =
+              IntStream.range(0, topology.getShardCount()).filter(isAffected).boxed().toList();
+          String groups = shards.isEmpty() ? "" : describeShards(shards);
+          if (isAffected.test(topology.getMetadataShard())) {
+            groups += shards.isEmpty() ? "The metadata group" : " and the metadata group";
+          }
+          if (!groups.isEmpty() && nodesByRack.size() > 1) {
+            problems.add(
+                createProblem(
+                    Problem.Severity.WARNING,
+                    groups + ": the loss of the rack " + rack + " would leave no majority.",
+                    "Add nodes in further racks, and run `raftgraph admin rebalance`."));
+          }
+        });
+    return problems;
+  }
+
+  /** A group that depends on one node gains nothing from another placement. */
+  private static boolean dependsOnRack(List<Integer> voters, Set<Integer> rackNodes) {
+    long count = voters.stream().filter(rackNodes::contains).count();
+    return count > 1 && 2 * count >= voters.size();
   }
 
   static String describeShards(List<Integer> shards) {

@@ -107,11 +107,21 @@ public final class StatusService {
         RoutingResponse.newBuilder()
             .setClusterMap(topology.getClusterMap())
             .setRoutingVersion(topology.getRoutingVersion())
-            .setClusterTimeMs(clock.getSynchronizedTimeMs());
+            .setClusterTimeMs(clock.getSynchronizedTimeMs())
+            .setIsolated(!reachesMajority(loop, topology.getMetadataShard()));
     for (int shard = 0; shard < topology.getShardCount(); shard++) {
       routing.addLeaders(topology.getLeader(shard));
     }
     return routing.build();
+  }
+
+  /** Returns whether the node of {@code loop} reaches a majority of the voters of {@code shard}. */
+  public static boolean reachesMajority(EngineLoop loop, int shard) {
+    List<Integer> voters = loop.getTopology().getPlacement(shard).getNodesList();
+    PeerHealth health = loop.getNode().getPeerHealth();
+    long downCount =
+        voters.stream().filter(nodeId -> health.getState(nodeId) == PeerHealth.State.DOWN).count();
+    return 2 * downCount < voters.size();
   }
 
   private StatusResponse assembleStatus(

@@ -321,14 +321,20 @@ public final class ShardCalls {
       call.onFailure(
           Errors.createDetail(
               ErrorCode.NO_QUORUM,
-              "shard "
-                  + call.shard
+              describeGroup(call.shard)
                   + " has no reachable leader; retry when a majority of its replicas is available"));
     } else {
       call.onFailure(
           Errors.createDetail(
               ErrorCode.UNAVAILABLE,
-              "shard " + call.shard + " did not answer on node " + call.nodeId + "; retry later"));
+              describeGroup(call.shard)
+                  + " did not answer on node "
+                  + call.nodeId
+                  + "; retry later"));
     }
+  }
+
+  private String describeGroup(int shard) {
+    return shard == topology.getMetadataShard() ? "the metadata group" : "shard " + shard;
   }
 }

@@ -3,6 +3,7 @@ package io.raftgraph.server.metrics;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.raftgraph.engine.Engine;
+import io.raftgraph.engine.metadata.StatusService;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Node;
 import io.raftgraph.engine.shard.Replica;
@@ -13,8 +14,10 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
 
 /**
  * Gauges over the replicas of a node. Each loop samples its own, so a scrape touches no replica.
@@ -36,6 +39,7 @@ public final class ReplicaMetrics {
   public static void install(Engine engine, ShardMetrics shardMetrics) {
     ReplicaMetrics metrics = new ReplicaMetrics(engine);
     metrics.registerGauges();
+    metrics.registerUnreachableShards(engine.getNode().getControlLoop());
     metrics.replicasByLoop.forEach(
         (loop, replicas) ->
             loop.scheduleRepeating(
@@ -60,6 +64,19 @@ public final class ReplicaMetrics {
         "raftgraph.retention.effective.seconds",
         ReplicaMetrics::getRetainedSeconds,
         values -> values.min().orElse(Double.POSITIVE_INFINITY));
+  }
+
+  /** Includes the shards of other nodes: one without a running replica reports nothing itself. */
+  private void registerUnreachableShards(EngineLoop loop) {
+    AtomicLong shardCount = new AtomicLong();
+    loop.scheduleRepeating(
+        SAMPLE_INTERVAL_NS,
+        () ->
+            shardCount.set(
+                IntStream.range(0, loop.getTopology().getShardCount())
+                    .filter(shard -> !StatusService.reachesMajority(loop, shard))
+                    .count()));
+    Gauge.builder("raftgraph.shards.unreachable", shardCount::get).register(registry);
   }
 
   /** Returns the age of the start of the replica's log; infinity if nothing was deleted from it. */

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.raftgraph.cli.cluster.ClusterInitializer;
 import io.raftgraph.cli.common.ClientCredentials;
 import io.raftgraph.protocol.v1.AccessRole;
 import io.raftgraph.protocol.v1.CreateCredentialRequest;
@@ -11,6 +12,7 @@ import io.raftgraph.protocol.v1.CredentialServiceGrpc;
 import io.raftgraph.server.config.HostPort;
 import io.raftgraph.server.security.AccessTokens;
 import io.raftgraph.testing.ExpectedFailure;
+import io.raftgraph.testing.process.CommandResult;
 import io.raftgraph.testing.process.HttpResult;
 import io.raftgraph.testing.process.TestCluster;
 import java.io.IOException;
@@ -66,6 +68,26 @@ class RevocationIT {
       cluster.getNetwork().heal();
       awaitAnswer(cluster, 3, "get", token, "UNAUTHENTICATED");
       awaitAnswer(cluster, 3, "get", ROOT_TOKEN, "INVALID_ARGUMENT");
+    }
+  }
+
+  @Test
+  void criticalAlertNeedsNoMetricOfANodeThatHasLostTheMajority() throws IOException {
+    try (TestCluster cluster = startCluster(3)) {
+      HttpRequest.Builder scrape =
+          HttpRequest.newBuilder(cluster.getHttpUri(1, "/metrics"))
+              .header("Authorization", "Bearer " + ROOT_TOKEN);
+
+      cluster.killNodes(2, 3);
+
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .until(() -> HttpResult.send(httpClient, scrape).statusCode() == 503);
+      assertThat(Files.readString(Path.of("../conf/alerts.yaml")).split("- alert:"))
+          .anySatisfy(
+              rule ->
+                  assertThat(rule)
+                      .contains("expr: avg(up{job=\"raftgraph\"}) <= 0.5", "severity: critical"));
     }
   }
 
@@ -149,8 +171,6 @@ class RevocationIT {
   }
 
   @Test
-  @ExpectedFailure(
-      "An emptied node that reaches no seed accepts the revoked root token for admin init")
   void emptiedNodeWithoutSeedsRefusesTheRevokedRootToken() {
     try (TestCluster cluster = startCluster(1)) {
       revokeRootToken(cluster);
@@ -160,6 +180,32 @@ class RevocationIT {
       awaitAnswer(cluster, 1, "get", ROOT_TOKEN, "UNAVAILABLE");
 
       assertThat(callMethod(cluster, 1, "prepare_init", "{}", ROOT_TOKEN)).doesNotContain("nonce");
+      assertThat(callMethod(cluster, 1, "describe_node", "{}", ROOT_TOKEN)).contains("allow-init");
+    }
+  }
+
+  @Test
+  void localCommandLetsAnEmptyNodeCreateOneCluster() {
+    try (TestCluster cluster = startCluster(1)) {
+      String[] command = {
+        "admin", "allow-init", "--config=" + cluster.getLauncher().getConfigFile(1)
+      };
+      assertThat(CommandResult.run(command).errorOutput()).contains("already in a cluster");
+      cluster.getLauncher().destroy();
+      cluster.getLauncher().launchNodes(List.of(1));
+      awaitAnswer(cluster, 1, "prepare_init", ROOT_TOKEN, "allow-init");
+
+      CommandResult.run(command).requireSuccess();
+
+      assertThat(callMethod(cluster, 1, "prepare_init", "{}", "other")).contains("UNAUTHENTICATED");
+      ClusterInitializer.createCluster(
+          cluster.getLauncher().createClientBuilder().setTimeout(TestCluster.TIMEOUT),
+          cluster.getLauncher().getGrpcAddresses(),
+          1,
+          1);
+      awaitAnswer(cluster, 1, "get", ROOT_TOKEN, "INVALID_ARGUMENT");
+      assertThat(Path.of(cluster.getLauncher().getNode(1).dataDirectory(), "init.allowed"))
+          .doesNotExist();
     }
   }
 
