@@ -4,6 +4,7 @@ import io.raftgraph.engine.background.BackgroundScheduler;
 import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.engine.lifecycle.Deletions;
 import io.raftgraph.engine.lifecycle.EdgeExpiry;
+import io.raftgraph.engine.lifecycle.ImportBatches;
 import io.raftgraph.engine.lifecycle.RestoreStates;
 import io.raftgraph.engine.membership.MembershipService;
 import io.raftgraph.engine.metadata.ControlPlane;
@@ -107,6 +108,7 @@ public final class Engine implements AutoCloseable {
       EdgeExpiry.install(loop, loopReplicas, clock, controlPlane.getStore(loop), mirrors);
       LeaderOverride.install(loop, loopReplicas, controlPlane);
       RestoreStates.install(loop);
+      ImportBatches.install(loop);
       Verification.install(loop, loopReplicas, mirrors, deletions);
       MembershipService.install(loop, loopReplicas, controlPlane, getCapacity.apply(loop));
     }

@@ -34,6 +34,9 @@ final class GraphCsvLayout {
   private static final Pattern HEADER_WITH_OPTIONS =
       Pattern.compile("(?<column>[^{]*:[^{]*?)\\s*\\{(?<options>.*)}");
 
+  /** Keeps all labels of a vertex whose label {@code --primary-label} may select. */
+  private static final String LABELS_PROPERTY = "labels";
+
   private enum Role {
     ID,
     LABEL,
@@ -48,7 +51,7 @@ final class GraphCsvLayout {
   private final MappingOptions options;
   private final VertexLabelIndex labelIndex;
   private final Map<Role, SystemColumn> systemColumns = new EnumMap<>(Role.class);
-  private final List<Column> keyColumns = new ArrayList<>();
+  private final List<Column> identityColumns = new ArrayList<>();
   private final List<Column> properties = new ArrayList<>();
 
   private boolean isNeptuneVertexFile;
@@ -79,10 +82,21 @@ final class GraphCsvLayout {
     boolean hasEdges =
         layout.systemColumns.containsKey(Role.SOURCE)
             || layout.systemColumns.containsKey(Role.TARGET);
+    TableLayout.ElementMapping element = hasEdges ? layout.mapEdges() : layout.mapVertices();
+    SystemColumn label = layout.systemColumns.get(Role.LABEL);
+    if (label != null && !hasEdges && !options.primaryLabels.isEmpty()) {
+      layout.properties.add(
+          new Column(
+              label.column.index(),
+              LABELS_PROPERTY,
+              new ColumnType(FieldType.STRING, true),
+              layout.isNeptuneVertexFile));
+    }
     return new TableLayout(
         table,
-        hasEdges ? layout.mapEdges() : layout.mapVertices(),
-        layout.keyColumns,
+        element,
+        layout.identityColumns,
+        label == null ? null : label.column,
         layout.properties);
   }
 
@@ -108,8 +122,8 @@ final class GraphCsvLayout {
       throw file.createError(
           "column " + quoteText(header) + " repeats the role of an earlier column");
     }
-    if (role != Role.LABEL && role != Role.IGNORED) {
-      keyColumns.add(column.column);
+    if (role != Role.IGNORED) {
+      identityColumns.add(column.column);
     }
     String name = system.group("name");
     if (role == Role.ID && name != null && !name.isEmpty()) {
@@ -166,7 +180,7 @@ final class GraphCsvLayout {
         Objects.requireNonNullElse(
             options.vertexLabel, id.idSpace.isEmpty() ? "vertex" : id.idSpace);
     String headerLabel = findHeaderOption(id.column.name(), "label");
-    Function<Row, String> label =
+    Function<Row, String> allLabels =
         headerLabel == null
             ? mapLabel(defaultLabel)
             : mapLabel(headerLabel)
@@ -175,7 +189,9 @@ final class GraphCsvLayout {
                         Splitter.on(';').splitToList(labels).contains(headerLabel)
                             ? labels
                             : headerLabel + ';' + labels);
+    Function<Row, String> label = allLabels.andThen(this::selectPrimaryLabel);
     return new TableLayout.VertexMapping(
+        label,
         row -> {
           VertexId vertex =
               Elements.createVertexId(label.apply(row), toKey(id, id.column.readRequiredText(row)));
@@ -186,6 +202,15 @@ final class GraphCsvLayout {
         },
         row ->
             labelIndex.addVertex(id.idSpace, toKey(id, id.column.readText(row)), label.apply(row)));
+  }
+
+  /** Returns {@code labels} unchanged if it has no primary label. */
+  private String selectPrimaryLabel(String labels) {
+    if (!labels.contains(";")) {
+      return labels;
+    }
+    List<String> names = Splitter.on(';').trimResults().splitToList(labels);
+    return options.primaryLabels.stream().filter(names::contains).findFirst().orElse(labels);
   }
 
   private TableLayout.EdgeMapping mapEdges() {

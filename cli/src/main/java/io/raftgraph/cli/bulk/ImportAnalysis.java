@@ -2,8 +2,8 @@ package io.raftgraph.cli.bulk;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import io.raftgraph.cli.common.CommandException;
-import io.raftgraph.protocol.v1.Change;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -27,7 +27,6 @@ final class ImportAnalysis implements Closeable {
   private final @Nullable StoredGraph graph;
   private final Set<InputFile> filesWithBackslashes = new HashSet<>();
   private ImportIndexes indexes = new ImportIndexes();
-  private boolean hasStableKeys = true;
 
   /** {@code graph} is null in a dry run. */
   ImportAnalysis(MappingOptions options, @Nullable StoredGraph graph) throws IOException {
@@ -51,22 +50,6 @@ final class ImportAnalysis implements Closeable {
     tables.forEach(TableSource::collectSetMembers);
     indexes.sets().buildTable();
     if (graph != null) {
-      if (tables.stream()
-          .filter(TableSource::hasDerivedKeys)
-          .anyMatch(new PositionalKeyProbe(graph, indexes.keys())::hasStoredRow)) {
-        graph.readSnapshot(
-            Change.Operation.PUT_OUT_EDGE, row -> indexes.keys().addStoredEdge(row.getEdge()));
-        indexes.keys().sortPositionalKeys();
-      }
-      try (StoredEdgeMatcher matcher =
-          new StoredEdgeMatcher(
-              graph,
-              indexes.keys(),
-              options,
-              tables.stream().filter(TableSource::hasDerivedKeys).toList())) {
-        matcher.assignStoredKeys();
-        hasStableKeys = matcher.hasStableKeys();
-      }
       for (TableSource table : tables) {
         expiry.checkMissingTimestamps(table, graph);
       }
@@ -81,9 +64,12 @@ final class ImportAnalysis implements Closeable {
     return sources;
   }
 
-  /** Returns {@link StoredEdgeMatcher#hasStableKeys}. Call it after {@link #analyzeFiles}. */
-  boolean hasStableKeys() {
-    return hasStableKeys;
+  /**
+   * Returns the fingerprint of each valid label that has keyless rows. Call it after {@link
+   * #analyzeFiles}.
+   */
+  Map<String, Long> getFingerprintsByLabel() {
+    return Maps.filterKeys(indexes.keys().getFingerprintsByLabel(), StoredGraph::isValidLabel);
   }
 
   @Override
@@ -162,6 +148,10 @@ final class ImportAnalysis implements Closeable {
     }
     checkOptionColumns(
         options, layouts.stream().flatMap(layout -> layout.properties().stream()).toList());
+    checkColumnNames(
+        options.verbatimColumns,
+        layouts.stream().flatMap(layout -> layout.identityColumns().stream()).toList(),
+        "--verbatim names %s, which is not among the key and label columns %s");
     long edgeTableCount =
         layouts.stream()
             .filter(layout -> layout.element() instanceof TableLayout.EdgeMapping)
@@ -174,8 +164,7 @@ final class ImportAnalysis implements Closeable {
 
   private void readStoredLabels(InputFile edgeFile) throws InterruptedException {
     if (graph != null) {
-      graph.readSnapshot(
-          Change.Operation.PUT_VERTEX, row -> indexes.labels().addStoredVertex(row.getVertex()));
+      graph.readVertexIds(indexes.labels()::addStoredVertex);
     }
     if (!indexes.labels().hasStoredVertices()) {
       throw edgeFile.createError(
@@ -198,16 +187,23 @@ final class ImportAnalysis implements Closeable {
                 names.add(name);
               }
             });
+    checkColumnNames(
+        names,
+        properties,
+        "--type or --ignore names %s, which is not among the property columns %s");
+  }
+
+  /** {@code problem} is a format for an unknown name and the list of valid ones. */
+  private static void checkColumnNames(List<String> names, List<Column> columns, String problem) {
     for (String name : names) {
-      if (Column.findByName(properties, name).isEmpty()) {
+      if (Column.findByName(columns, name).isEmpty()) {
         throw new CommandException(
-            "--type or --ignore names %s, which is not among the property columns %s"
-                .formatted(
-                    name,
-                    properties.stream()
-                        .map(column -> InvalidRowException.quoteText(column.name()))
-                        .distinct()
-                        .toList()));
+            problem.formatted(
+                name,
+                columns.stream()
+                    .map(column -> InvalidRowException.quoteText(column.name()))
+                    .distinct()
+                    .toList()));
       }
     }
   }

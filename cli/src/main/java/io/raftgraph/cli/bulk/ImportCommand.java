@@ -97,6 +97,7 @@ public final class ImportCommand implements Callable<Integer> {
             output.getErrorWriter());
     Optional<ProgressFile.SavedProgress> saved =
         resumes ? progress.loadProgress() : Optional.empty();
+    saved.ifPresent(run -> mapping.batch = run.resolveBatch());
     ImportTotals totals =
         saved.map(ProgressFile.SavedProgress::totals).orElseGet(ImportTotals::new);
     try {
@@ -105,9 +106,9 @@ public final class ImportCommand implements Callable<Integer> {
           totals,
           saved.map(ProgressFile.SavedProgress::rejectsBytes).orElse(0L),
           (analysis, rejects) -> {
-            if (!analysis.hasStableKeys()) {
-              progress.disableRowSkipping();
-            }
+            analysis
+                .getFingerprintsByLabel()
+                .forEach(new BatchRecorder(client, mapping.batch)::recordBatch);
             return new ClusterDestination(client, progress, totals, rejects, rowsPerSecond);
           });
     } catch (RaftGraphException e) {
@@ -151,25 +152,12 @@ public final class ImportCommand implements Callable<Integer> {
       List<ImportSource> sources =
           analysis.analyzeFiles(
               getInputs(), expiry, warning -> errorOutput.println("warning: " + warning));
+      ImportDestination destination = destinationFactory.apply(analysis, rejects);
       ImportReport report = new ImportReport(output, sources);
       report.printTypes();
-      importRows(
-          sources,
-          totals.getRowCount(),
-          expiry,
-          destinationFactory.apply(analysis, rejects),
-          rejects);
+      importRows(sources, totals.getRowCount(), expiry, destination, rejects);
       rejects.syncContent();
       report.printTotals(totals, isDryRun, getRejectsPath());
-      if (!resumes
-          && totals.createdCount > 0
-          && totals.unchangedCount > 0
-          && sources.stream().anyMatch(ImportSource::hasDerivedKeys)) {
-        errorOutput.println(
-            "warning: "
-                + totals.unchangedCount
-                + " rows equal rows of an earlier import and were not added again; if they are separate edges, import the files in one command or add a key column");
-      }
     }
     return totals.rejectedCount > 0 ? 1 : 0;
   }

@@ -16,10 +16,6 @@ interface ImportSource {
 
   boolean hasOnlyVertices();
 
-  default boolean hasDerivedKeys() {
-    return false;
-  }
-
   /** Returns the type of each property that is read from a column. */
   Map<String, String> getPropertyTypes();
 

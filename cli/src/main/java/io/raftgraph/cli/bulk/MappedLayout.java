@@ -38,13 +38,13 @@ final class MappedLayout {
     TableLayout.ElementMapping element =
         options.source == null || options.target == null
             ? new TableLayout.VertexMapping(
-                layout.mapVertex(label, requireNonNull(options.keyColumn)), _ -> {})
+                _ -> label, layout.mapVertex(label, requireNonNull(options.keyColumn)), _ -> {})
             : new TableLayout.EdgeMapping(
                 layout.mapVertex(options.source.getLabel(), options.source.getKey()),
                 _ -> label,
                 layout.mapVertex(options.target.getLabel(), options.target.getKey()),
                 options.keyColumn == null ? null : layout.claimColumn(options.keyColumn));
-    return new TableLayout(layout.table, element, layout.keyColumns, layout.properties);
+    return new TableLayout(layout.table, element, layout.keyColumns, null, layout.properties);
   }
 
   private static Table openTable(CsvHeaderSearch search, List<String> mappedColumns) {

@@ -4,7 +4,6 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.util.function.BiConsumer;
 
 /** A map of longs in a temporary file. Reads are thread-safe while no thread writes. */
 final class MappedLongMap implements AutoCloseable {
@@ -33,15 +32,6 @@ final class MappedLongMap implements AutoCloseable {
       doubleCapacity();
     }
     return previous;
-  }
-
-  void forEachEntry(BiConsumer<Long, Long> consumer) {
-    for (long index = 0; index < 2 * slotCount; index += 2) {
-      long value = slots.getAtIndex(JAVA_LONG, index + 1);
-      if (value != 0) {
-        consumer.accept(slots.getAtIndex(JAVA_LONG, index), value);
-      }
-    }
   }
 
   @Override

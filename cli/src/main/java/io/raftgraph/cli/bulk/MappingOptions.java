@@ -1,7 +1,9 @@
 package io.raftgraph.cli.bulk;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import io.raftgraph.protocol.Limits;
 import io.raftgraph.protocol.v1.VertexId;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -128,17 +130,26 @@ final class MappingOptions {
   DateParser.@Nullable DateOrder dateOrder;
 
   @Option(
-      names = "--equal-values",
-      paramLabel = "merge|separate",
+      names = "--batch",
+      paramLabel = "NAME",
       description =
-          "Whether a keyless row is the stored edge that has its values but came from other text. Default: refuse the import.")
-  StoredEdgeMatcher.@Nullable EqualValues equalValues;
+          "For edges without a key: a new name adds every row, and the name of an earlier import stores equal rows once. A label's first import needs none.")
+  @Nullable String batch;
 
   @Option(
-      names = "--create-unmatched",
+      names = "--verbatim",
+      paramLabel = "COLUMN",
       description =
-          "With --equal-values merge: a row that matches no stored edge is a new edge, even if its endpoints have an imported edge that matches no row. Default: refuse the import.")
-  boolean createsUnmatched;
+          "A key or label column whose values are real even if they look damaged, as NA and 4.1E+15 do.")
+  List<String> verbatimColumns = new ArrayList<>();
+
+  @Option(
+      names = "--primary-label",
+      paramLabel = "LABEL",
+      split = ",",
+      description =
+          "With FILE: a vertex with several labels gets the first of these that it has. The property labels keeps all.")
+  List<String> primaryLabels = new ArrayList<>();
 
   /** Returns the files of {@code --edges} or {@code --vertices}. */
   List<Path> getMappedFiles() {
@@ -164,8 +175,13 @@ final class MappingOptions {
       return "--key needs --edges or --vertices, and --vertex-label needs FILE...";
     } else if (decimalSeparator != null && decimalSeparator != '.' && decimalSeparator != ',') {
       return "--decimal-separator must be '.' or ','";
-    } else if (createsUnmatched && equalValues != StoredEdgeMatcher.EqualValues.MERGE) {
-      return "--create-unmatched needs --equal-values merge";
+    } else if (batch != null && keyColumn != null) {
+      return "--batch applies only to edges without --key";
+    } else if (batch != null
+        && (batch.isBlank() || batch.getBytes(UTF_8).length > Limits.MAX_LABEL_BYTES)) {
+      return "--batch must have a name of 1 to " + Limits.MAX_LABEL_BYTES + " bytes";
+    } else if (!hasPositionalFiles && !primaryLabels.isEmpty()) {
+      return "--primary-label needs FILE...";
     }
     return types.stream()
         .filter(option -> option.lastIndexOf(':') < 1 || parseType(option) == null)
@@ -198,7 +214,10 @@ final class MappingOptions {
     return typesByColumn;
   }
 
-  /** Returns text that is equal for two invocations only if they convert rows alike. */
+  /**
+   * Returns text that is equal for two invocations with one batch only if they convert rows alike.
+   * Progress files store its hash.
+   */
   String describeConversion() {
     return Arrays.toString(
             new @Nullable Object[] {
@@ -218,7 +237,8 @@ final class MappingOptions {
               nullMarkers,
               dateOrder
             })
-        + Objects.toString(delimiter, "");
+        + Objects.toString(delimiter, "")
+        + (primaryLabels.isEmpty() ? "" : primaryLabels);
   }
 
   private static @Nullable ColumnType parseType(String option) {

@@ -2,11 +2,11 @@ package io.raftgraph.cli.bulk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
-import io.raftgraph.cli.bulk.StoredEdgeMatcher.EqualValues;
 import io.raftgraph.cli.common.CommandException;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ErrorCode;
@@ -18,15 +18,19 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Records how many leading rows of an import have a final result, for {@code --resume}. */
 final class ProgressFile {
-  private static final int FORMAT_VERSION = 3;
+  private static final int FORMAT_VERSION = 4;
 
-  /** Has no epoch, and counts the rows of an export after those of all vertex files. */
-  private static final int PREVIOUS_FORMAT_VERSION = 2;
+  /** Has no batch, and may have the value of the former option {@code --equal-values}. */
+  private static final int RELEASE_0_3_FORMAT_VERSION = 3;
+
+  /** Also has no epoch, and counts the rows of an export after those of all vertex files. */
+  private static final int RELEASE_0_2_FORMAT_VERSION = 2;
 
   /** The content of the file. The sum of {@code totals} is the number of rows to skip. */
   record SavedProgress(
@@ -35,19 +39,23 @@ final class ProgressFile {
       ImportTotals totals,
       long rejectsBytes,
       long writerEpoch,
-      @Nullable EqualValues equalValues) {}
+      @Nullable String batch,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String equalValues) {
+    String resolveBatch() {
+      return Objects.requireNonNullElse(batch, DerivedKeys.LEGACY_BATCH);
+    }
+  }
 
   private final Path path;
   private final String fingerprint;
 
   /** Not part of {@link #fingerprint}, so that a run with another value still fences this one. */
-  private final @Nullable EqualValues equalValues;
+  private @Nullable String batch;
 
   private final PrintWriter errorOutput;
   private final boolean mayMixExportsAndTables;
   private final long writerEpoch;
   private boolean hasWarned;
-  private boolean savesRowCount = true;
 
   /** Progress is valid only for equal {@code inputs}, {@code options} and history ids. */
   ProgressFile(
@@ -59,7 +67,7 @@ final class ProgressFile {
       throws IOException {
     this.path = PrivateFiles.resolveLinks(path);
     this.errorOutput = errorOutput;
-    equalValues = options.equalValues;
+    batch = options.batch;
     StringBuilder identity =
         new StringBuilder()
             .append(routing.getClusterMap().getHistoryId())
@@ -99,7 +107,10 @@ final class ProgressFile {
     }
   }
 
-  /** Returns empty if there is no file, as after a crash before the first save. */
+  /**
+   * Returns empty if there is no file, as after a crash before the first save. Later saves keep the
+   * loaded batch.
+   */
   Optional<SavedProgress> loadProgress() throws IOException {
     if (!Files.exists(path)) {
       errorOutput.println("There is no " + path + "; starting at the first row.");
@@ -111,23 +122,24 @@ final class ProgressFile {
     } catch (JsonProcessingException _) {
       throw new CommandException(path + " is damaged; run the import without --resume");
     }
+    if (saved.equalValues != null) {
+      throw new CommandException(
+          path
+              + " belongs to an import with --equal-values, which only release 0.3.0 can complete");
+    }
     boolean isCompatible =
         saved.formatVersion == FORMAT_VERSION
-            || (saved.formatVersion == PREVIOUS_FORMAT_VERSION && !mayMixExportsAndTables);
-    // A run without --equal-values writes only if no row depends on that option.
-    boolean hasOtherEqualValues = saved.equalValues != null && saved.equalValues != equalValues;
-    if (!isCompatible || hasOtherEqualValues || !fingerprint.equals(saved.fingerprint)) {
+            || saved.formatVersion == RELEASE_0_3_FORMAT_VERSION
+            || (saved.formatVersion == RELEASE_0_2_FORMAT_VERSION && !mayMixExportsAndTables);
+    boolean hasOtherBatch = batch != null && !batch.equals(saved.resolveBatch());
+    if (!isCompatible || hasOtherBatch || !fingerprint.equals(saved.fingerprint)) {
       throw new CommandException(
           path
               + " belongs to other files, other options, another cluster or another release; run the import without --resume");
     }
+    batch = saved.resolveBatch();
     errorOutput.println("Resuming after " + saved.totals.getRowCount() + " rows.");
     return Optional.of(saved);
-  }
-
-  /** Makes later saves record no rows, so that a resumed run starts at the first row. */
-  void disableRowSkipping() {
-    savesRowCount = false;
   }
 
   /** An I/O error is only a warning, because an import can be repeated from the start. */
@@ -140,10 +152,11 @@ final class ProgressFile {
               new SavedProgress(
                   FORMAT_VERSION,
                   fingerprint,
-                  savesRowCount ? totals : new ImportTotals(),
-                  savesRowCount ? rejectsBytes : 0,
+                  totals,
+                  rejectsBytes,
                   writerEpoch,
-                  equalValues)));
+                  Objects.requireNonNullElse(batch, DerivedKeys.DEFAULT_BATCH),
+                  null)));
 
     } catch (IOException e) {
       if (!hasWarned) {

@@ -4,9 +4,9 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
-/** The first and last well-formed row of a table, and fewer than 2,000 evenly spaced ones. */
+/** The first and last well-formed row of a table, and fewer than 256 evenly spaced ones. */
 final class RowSample {
-  private static final int MIN_SAMPLE_SIZE = 1000;
+  private static final int MIN_SAMPLE_SIZE = 128;
 
   private final NavigableMap<Long, Row> rowsByIndex = new TreeMap<>();
 
@@ -47,7 +47,7 @@ final class RowSample {
   }
 
   /** The fields of {@code row} may refer to the text of its whole chunk. */
-  static Row copyRow(Row row) {
+  private static Row copyRow(Row row) {
     return new Row(row.line(), List.copyOf(row.values()), row.types(), null);
   }
 }

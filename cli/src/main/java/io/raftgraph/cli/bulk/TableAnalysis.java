@@ -2,10 +2,16 @@ package io.raftgraph.cli.bulk;
 
 import static io.raftgraph.cli.bulk.InvalidRowException.quoteText;
 
+import io.raftgraph.cli.bulk.KnownTypes.ElementLabel;
+import io.raftgraph.protocol.v1.VertexId;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
@@ -31,11 +37,19 @@ final class TableAnalysis {
   private final TableStatistics statistics;
   private @Nullable Column timestamp;
   private long rowCount;
-  private final boolean hasIgnoredColumns;
-  private final boolean mayHaveSeveralLabels;
+  private final IdentityCheck identities;
+  private final Map<Column, IdentityCheck.LongKeys> longKeys = new HashMap<>();
+
+  /** The indexes of the columns in which a row with the label has a value. */
+  private final Map<String, BitSet> columnsByLabel = new LinkedHashMap<>();
 
   /** {@code indexRows} adds the chunk's rows to the indexes, and must run in file order. */
-  private record AnalyzedChunk(TableStatistics statistics, RowSample sample, Runnable indexRows) {}
+  private record AnalyzedChunk(
+      TableStatistics statistics,
+      RowSample sample,
+      Map<Column, IdentityCheck.LongKeys> longKeys,
+      Map<String, BitSet> columnsByLabel,
+      Runnable indexRows) {}
 
   /** A row's id is {@code firstRowId} plus its index, and must be unique within the import. */
   TableAnalysis(
@@ -46,17 +60,13 @@ final class TableAnalysis {
     this.firstRowId = firstRowId;
     file = layout.table().file();
     parser = new ValueParser(options, layout.table());
-    rowHasher = DerivedKeys.createRowHasher(layout.table());
+    rowHasher = DerivedKeys.createRowHasher(layout.table(), options.batch);
+    identities = new IdentityCheck(layout, parser, options.verbatimColumns);
     List<Column> columns = new ArrayList<>(layout.properties());
     if (options.timestampColumn != null && layout.element() instanceof TableLayout.EdgeMapping) {
       timestamp = requireColumn(file, columns, options.timestampColumn);
       columns.remove(timestamp);
     }
-    mayHaveSeveralLabels = options.getMappedFiles().isEmpty();
-    hasIgnoredColumns =
-        !options.ignoredColumns.isEmpty()
-            || layout.table().headers().stream()
-                .anyMatch(header -> header.toLowerCase(Locale.ROOT).contains(":ignore"));
     options.ignoredColumns.forEach(
         name -> Column.findByName(columns, name).ifPresent(columns::remove));
     options
@@ -116,10 +126,19 @@ final class TableAnalysis {
             chunk -> {
               statistics.addLaterRows(chunk.statistics);
               sample.addLaterRows(chunk.sample);
+              chunk.longKeys.forEach(
+                  (column, keys) ->
+                      longKeys.merge(column, keys, IdentityCheck.LongKeys::addLaterRows));
+              chunk.columnsByLabel.forEach(
+                  (label, columns) ->
+                      columnsByLabel.computeIfAbsent(label, _ -> new BitSet()).or(columns));
               chunk.indexRows.run();
             });
     statistics.requireValidTimestamp();
-    new KeyWarnings(layout).reportWarnings(sample, warnings);
+    identities.checkLongKeys(longKeys);
+    if (layout.element() instanceof TableLayout.EdgeMapping && sample.getRowsByIndex().size() > 1) {
+      identities.reportTotalsEdge(sample.getRowsByIndex().lastEntry().getValue(), warnings);
+    }
   }
 
   List<String> getPropertyNames() {
@@ -134,23 +153,24 @@ final class TableAnalysis {
    */
   TableSource createSource(
       KnownTypes knownTypes, KnownTypes exportTypes, Consumer<String> warnings) {
-    ColumnLabels labels =
-        new ColumnLabels(layout.element(), properties, mayHaveSeveralLabels, sample, parser);
-    if (mayHaveSeveralLabels
-        && !properties.isEmpty()
-        && sample.getRowsByIndex().size() < rowCount) {
-      labels.addAllPairs(layout.table());
-    }
-    labels.loadStoredTypes(
-        properties.stream()
-            .filter(
-                column -> !overriddenColumns.contains(column) && statistics.mayHaveValues(column))
-            .toList(),
-        knownTypes);
+    List<VertexId> endpoints = readSampledEndpoints();
+    columnsByLabel.forEach(
+        (label, columns) ->
+            knownTypes.sampleStoredTypes(
+                toElementLabel(label),
+                properties.stream()
+                    .filter(
+                        column ->
+                            columns.get(column.index())
+                                && !overriddenColumns.contains(column)
+                                && statistics.mayHaveValues(column))
+                    .map(Column::name)
+                    .toList(),
+                endpoints));
     List<Column> typedColumns = new ArrayList<>();
     for (Column column : properties) {
       List<Set<FieldType>> typesByLabel =
-          statistics.mayHaveValues(column) ? labels.getKnownTypes(column, knownTypes) : List.of();
+          statistics.mayHaveValues(column) ? getKnownTypes(column, knownTypes) : List.of();
       ColumnType type =
           statistics.chooseType(
               column,
@@ -159,7 +179,7 @@ final class TableAnalysis {
       if (type == null) {
         continue;
       }
-      for (Set<FieldType> types : labels.getKnownTypes(column, exportTypes)) {
+      for (Set<FieldType> types : getKnownTypes(column, exportTypes)) {
         checkConflict(column, type, types, "an export of this command");
       }
       for (Set<FieldType> types : typesByLabel) {
@@ -169,12 +189,42 @@ final class TableAnalysis {
       typedColumns.add(new Column(column.index(), column.name(), type, column.isSet()));
     }
     return new TableSource(
-        new TableLayout(layout.table(), layout.element(), layout.keyColumns(), typedColumns),
+        layout.withProperties(typedColumns),
         timestamp,
         parser,
         indexes,
         new TableSource.Rows(
-            firstRowId, rowCount, sample, new KeyWarnings(layout), hasIgnoredColumns));
+            firstRowId,
+            rowCount,
+            sample.getRowsByIndex().isEmpty() ? -1 : sample.getRowsByIndex().lastKey(),
+            rowHasher,
+            identities));
+  }
+
+  private ElementLabel toElementLabel(String label) {
+    return new ElementLabel(layout.element() instanceof TableLayout.EdgeMapping, label);
+  }
+
+  /** Returns the result of {@link KnownTypes#getTypes} for each label that has {@code column}. */
+  private List<Set<FieldType>> getKnownTypes(Column column, KnownTypes knownTypes) {
+    return columnsByLabel.entrySet().stream()
+        .filter(entry -> entry.getValue().get(column.index()))
+        .map(entry -> knownTypes.getTypes(toElementLabel(entry.getKey()), column.name()))
+        .toList();
+  }
+
+  private List<VertexId> readSampledEndpoints() {
+    Set<VertexId> endpoints = new LinkedHashSet<>();
+    if (layout.element() instanceof TableLayout.EdgeMapping edge) {
+      for (Row row : sample.getRowsByIndex().values()) {
+        try {
+          endpoints.addAll(List.of(edge.source().apply(row), edge.target().apply(row)));
+        } catch (InvalidRowException _) {
+          // The conversion rejects and reports this row.
+        }
+      }
+    }
+    return List.copyOf(endpoints);
   }
 
   private void checkConflict(
@@ -219,24 +269,47 @@ final class TableAnalysis {
           case TableLayout.EdgeMapping edges ->
               edges.key() == null ? hashRows(edges, rows, firstRowIndex) : () -> {};
         };
-    return new AnalyzedChunk(chunkStatistics, new RowSample(rows, firstRowIndex), indexRows);
+    return new AnalyzedChunk(
+        chunkStatistics,
+        new RowSample(rows, firstRowIndex),
+        identities.checkRows(wellFormedRows),
+        findColumnsByLabel(wellFormedRows),
+        indexRows);
+  }
+
+  private Map<String, BitSet> findColumnsByLabel(List<Row> rows) {
+    Map<String, BitSet> result = new LinkedHashMap<>();
+    for (Row row : rows) {
+      BitSet columns =
+          result.computeIfAbsent(layout.element().label().apply(row), _ -> new BitSet());
+      for (Column column : properties) {
+        if (!columns.get(column.index()) && parser.hasValue(row, column)) {
+          columns.set(column.index());
+        }
+      }
+    }
+    return result;
   }
 
   /** Returns a task that counts {@code rows} without retaining them. */
   private Runnable hashRows(TableLayout.EdgeMapping edges, List<Row> rows, long firstRowIndex) {
-    long[] groups =
-        rows.stream()
-            .mapToLong(
-                row ->
-                    row.syntaxError() != null
-                        ? 0
-                        : DerivedKeys.getGroup(
-                            rowHasher.applyAsLong(row), edges.label().apply(row)))
-            .toArray();
+    long[] groups = new long[rows.size()];
+    long fileNameHash = DerivedKeys.hashFileName(file);
+    Map<String, Long> fingerprintsByLabel = new HashMap<>();
+    for (int index = 0; index < groups.length; index++) {
+      Row row = rows.get(index);
+      if (row.syntaxError() == null) {
+        long rowHash = rowHasher.applyAsLong(row);
+        String label = edges.label().apply(row);
+        groups[index] = DerivedKeys.getGroup(rowHash, label);
+        fingerprintsByLabel.merge(label, DerivedKeys.hashFileRow(fileNameHash, rowHash), Long::sum);
+      }
+    }
     return () -> {
       for (int index = 0; index < groups.length; index++) {
         indexes.keys().addRow(groups[index], firstRowId + firstRowIndex + index);
       }
+      fingerprintsByLabel.forEach(indexes.keys()::addToFingerprint);
     };
   }
 }

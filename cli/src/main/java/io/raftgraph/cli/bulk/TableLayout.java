@@ -9,20 +9,29 @@ import org.jspecify.annotations.Nullable;
 /**
  * The roles of a table's columns.
  *
- * @param keyColumns the columns with the key of the element or of an endpoint
- * @param properties the columns that do not identify the element
+ * @param identityColumns the columns with the element's key or label, or the key of an endpoint
+ * @param labelColumn one of {@code identityColumns}; null if all rows have one label
+ * @param properties the columns that become properties
  */
 record TableLayout(
-    Table table, ElementMapping element, List<Column> keyColumns, List<Column> properties) {
+    Table table,
+    ElementMapping element,
+    List<Column> identityColumns,
+    @Nullable Column labelColumn,
+    List<Column> properties) {
   /** Reads the identity of a row's element. */
-  sealed interface ElementMapping {}
+  sealed interface ElementMapping {
+    /** Accepts every well-formed row, and needs no index. */
+    Function<Row, String> label();
+  }
 
   /**
    * Maps rows to vertices.
    *
    * @param observer sees each well-formed row during analysis
    */
-  record VertexMapping(Function<Row, VertexId> id, Consumer<Row> observer)
+  record VertexMapping(
+      Function<Row, String> label, Function<Row, VertexId> id, Consumer<Row> observer)
       implements ElementMapping {}
 
   /**
@@ -36,4 +45,8 @@ record TableLayout(
       Function<Row, VertexId> target,
       @Nullable Column key)
       implements ElementMapping {}
+
+  TableLayout withProperties(List<Column> newProperties) {
+    return new TableLayout(table, element, identityColumns, labelColumn, newProperties);
+  }
 }

@@ -1,6 +1,5 @@
 package io.raftgraph.cli.bulk;
 
-import static io.raftgraph.cli.bulk.InvalidRowException.quoteText;
 import static java.util.Objects.requireNonNull;
 
 import io.raftgraph.client.Elements;
@@ -18,7 +17,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -28,16 +26,15 @@ final class TableSource implements ImportSource {
   record Rows(
       long firstId,
       long count,
-      RowSample sample,
-      KeyWarnings keyWarnings,
-      boolean hasIgnoredColumns) {}
+      long lastWellFormedIndex,
+      ToLongFunction<Row> hasher,
+      IdentityCheck identities) {}
 
   private final TableLayout layout;
   private final @Nullable Column timestamp;
   private final ValueParser parser;
   private final ImportIndexes indexes;
   private final Rows rows;
-  private final ToLongFunction<Row> rowHasher;
 
   /** In the canonical order, so that neither the validator nor the server has to sort them. */
   private final List<Column> sortedProperties;
@@ -57,7 +54,6 @@ final class TableSource implements ImportSource {
         layout.properties().stream()
             .sorted(Comparator.comparing(column -> Slice.of(column.name())))
             .toList();
-    rowHasher = DerivedKeys.createRowHasher(layout.table());
   }
 
   static long readTimestamp(Column column, Row row, ValueParser parser) {
@@ -97,9 +93,10 @@ final class TableSource implements ImportSource {
     if (row.syntaxError() != null) {
       throw new InvalidRowException(row.syntaxError());
     }
-    if (hasOnlyVertices() && rowIndex > 0 && rowIndex == rows.sample.getRowsByIndex().lastKey()) {
-      rows.keyWarnings.rejectTotalsRow(row);
+    if (hasOnlyVertices() && rowIndex > 0 && rowIndex == rows.lastWellFormedIndex) {
+      rows.identities.rejectTotalsRow(row);
     }
+    rows.identities.rejectMissingIdentity(row);
     int start =
         output.beginDelimitedField(
             hasOnlyVertices() ? Mutation.PUT_VERTEX_FIELD_NUMBER : Mutation.PUT_EDGE_FIELD_NUMBER);
@@ -114,13 +111,8 @@ final class TableSource implements ImportSource {
             .writeDelimitedTag(PutEdge.KEY_FIELD_NUMBER)
             .writeString(
                 edge.key() == null
-                    ? indexes
-                        .keys()
-                        .getKey(
-                            rowHasher.applyAsLong(row),
-                            edge.label().apply(row),
-                            rows.firstId + rowIndex)
-                    : checkKey(edge.key().readRequiredText(row)));
+                    ? indexes.keys().getKey(rows.hasher.applyAsLong(row), rows.firstId + rowIndex)
+                    : edge.key().readRequiredText(row));
         output.writeVarintField(
             PutEdge.TIMESTAMP_MS_FIELD_NUMBER,
             timestamp == null ? 0 : readTimestamp(timestamp, row, parser));
@@ -136,76 +128,6 @@ final class TableSource implements ImportSource {
 
   boolean lacksTimestamps() {
     return timestamp == null && !hasOnlyVertices();
-  }
-
-  @Override
-  public boolean hasDerivedKeys() {
-    return layout.element() instanceof TableLayout.EdgeMapping edge && edge.key() == null;
-  }
-
-  /** Returns the properties for which this table distinguishes an empty string from no value. */
-  List<String> getEmptyStringProperties() {
-    return layout.table() instanceof JsonLinesTable
-        ? sortedProperties.stream()
-            .filter(column -> ColumnType.STRING.equals(column.type()))
-            .map(Column::name)
-            .toList()
-        : List.of();
-  }
-
-  /** The valid edge of one row. */
-  record EdgeRow(long rowId, Row row, PutEdge edge) {}
-
-  /** Passes the valid edges of this table to {@code consumer}, in file order. */
-  void readEdges(Consumer<List<EdgeRow>> consumer) {
-    ParallelPass.mapFile(
-        layout.table(),
-        (chunk, firstRowIndex) -> {
-          List<EdgeRow> edges = new ArrayList<>();
-          WireWriter buffer = new WireWriter();
-          for (int index = 0; index < chunk.size(); index++) {
-            Row row = chunk.get(index);
-            if (ConversionPipeline.convertRow(
-                    this, row, firstRowIndex + index, _ -> {}, buffer.clear())
-                instanceof ConvertedRow.Accepted accepted) {
-              edges.add(
-                  new EdgeRow(
-                      rows.firstId + firstRowIndex + index,
-                      row,
-                      accepted.decodeMutation().getPutEdge()));
-            }
-          }
-          return edges;
-        },
-        consumer);
-  }
-
-  /** Returns whether the edge of {@code row} lacks something that may distinguish two rows. */
-  boolean dropsInformation(Row row) {
-    return rows.hasIgnoredColumns
-        || (timestamp != null && parser.mayTruncateTimestamp(timestamp.readText(row)))
-        || sortedProperties.stream()
-            .anyMatch(
-                column ->
-                    parser.mayLosePrecision(column.readText(row), requireNonNull(column.type())));
-  }
-
-  /** Returns the valid edges of the sample, each with the positional key of its row. */
-  List<PutEdge> getSampleWithPositionalKeys() {
-    List<PutEdge> edges = new ArrayList<>();
-    rows.sample
-        .getRowsByIndex()
-        .forEach(
-            (index, row) -> {
-              if (ConversionPipeline.convertRow(this, row, index, _ -> {}, new WireWriter())
-                  instanceof ConvertedRow.Accepted accepted) {
-                edges.add(
-                    accepted.decodeMutation().getPutEdge().toBuilder()
-                        .setKey(DerivedKeys.encodeKey(rowHasher.applyAsLong(row), index))
-                        .build());
-              }
-            });
-    return edges;
   }
 
   /** Adds the values of the rows that share a vertex to the {@link PropertySets}. */
@@ -259,24 +181,10 @@ final class TableSource implements ImportSource {
     return null;
   }
 
-  private String checkKey(String key) {
-    if (parser.isNullMarker(key)) {
-      throw new InvalidRowException("a key is " + quoteText(key) + ", which marks a missing value");
-    }
-    // "Null" is a surname.
-    if (parser.isNullWord(key) && (key.equals("NULL") || key.equals("null"))) {
-      throw new InvalidRowException(
-          "a key is "
-              + quoteText(key)
-              + ", which marks a missing value; with --null '\\N' it is text");
-    }
-    return key;
-  }
-
-  private void writeVertexId(WireWriter output, int fieldNumber, VertexId id) {
+  private static void writeVertexId(WireWriter output, int fieldNumber, VertexId id) {
     int start = output.beginDelimitedField(fieldNumber);
     output.writeDelimitedTag(VertexId.LABEL_FIELD_NUMBER).writeString(id.getLabel());
-    output.writeDelimitedTag(VertexId.KEY_FIELD_NUMBER).writeString(checkKey(id.getKey()));
+    output.writeDelimitedTag(VertexId.KEY_FIELD_NUMBER).writeString(id.getKey());
     output.endDelimited(start);
   }
 

@@ -25,8 +25,6 @@ final class ValueParser {
   private static final Pattern ARRAY_SEPARATOR = Pattern.compile("(?<!\\\\);");
   private static final Pattern POINT_NUMBER = createNumberPattern("\\.", ",");
   private static final Pattern COMMA_NUMBER = createNumberPattern(",", ".");
-  private static final Pattern SUBMILLISECOND_TIME =
-      Pattern.compile("(?:\\d{10}|:\\d\\d)[.,]\\d{4}|\\d{13}[.,]?\\d");
   private static final int MAX_GROUPED_LENGTH = 40;
 
   /** U+2212, with which locales such as Swedish format negative numbers. */
@@ -161,39 +159,6 @@ final class ValueParser {
     return NumberSyntax.classifyText(number) == NumberSyntax.INVALID
         ? dateParser.parseDate(text, zone)
         : TimestampParser.parseNumber(number, epochUnit);
-  }
-
-  /**
-   * Returns whether the timestamp {@code text} may have digits below a millisecond. Zeros count,
-   * because another row of the same data may differ only in those digits.
-   */
-  boolean mayTruncateTimestamp(String text) {
-    String number = normalizeNumber(text.strip());
-    if (epochUnit != null && NumberSyntax.classifyText(number) != NumberSyntax.INVALID) {
-      int fractionDigits = number.contains(".") ? number.length() - number.indexOf('.') - 1 : 0;
-      return switch (epochUnit) {
-        case S -> fractionDigits > 3;
-        case MS -> fractionDigits > 0;
-        case US, NS -> true;
-      };
-    }
-    return SUBMILLISECOND_TIME.matcher(text).find();
-  }
-
-  /** Returns whether {@code text} may be more precise than its value of {@code type}. */
-  boolean mayLosePrecision(String text, ColumnType type) {
-    return switch (type.element()) {
-      case TIMESTAMP -> ARRAY_SEPARATOR.splitAsStream(text).anyMatch(this::mayTruncateTimestamp);
-      case DOUBLE ->
-          ARRAY_SEPARATOR
-              .splitAsStream(text)
-              .map(item -> normalizeNumber(item.strip()))
-              .anyMatch(
-                  number ->
-                      NumberSyntax.classifyText(number) != NumberSyntax.INVALID
-                          && !fitsDouble(number));
-      default -> false;
-    };
   }
 
   private Object parseElement(String text, ColumnType type) {

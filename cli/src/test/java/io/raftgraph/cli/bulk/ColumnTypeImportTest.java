@@ -208,11 +208,11 @@ class ColumnTypeImportTest {
   void jsonDecimalsKeepTheirText() throws IOException {
     DryRun result =
         importText(
-            "{\"id\":12345678.0,\"nested\":{\"x\":1.5},\"x\":10.50,\"y\":1E5}", "--type x:string ");
+            "{\"id\":12345678.0,\"nested\":{\"x\":1.5},\"x\":10.50,\"y\":1E5}",
+            "--type x:string --verbatim id ");
     assertThat(result.getVertices().getFirst().getVertex().getKey()).isEqualTo("12345678.0");
     assertThat(result.getVertexProperties())
         .containsExactly(Map.of("nested", "{\"x\":1.5}", "x", "10.50", "y", 1e5));
-    assertThat(result.errorOutput()).contains("has a decimal point");
   }
 
   @Test
@@ -252,7 +252,7 @@ class ColumnTypeImportTest {
         .extracting(put -> put.getVertex().getKey())
         .containsExactly("Null", "Total");
     assertThat(result.errorOutput()).contains("missing value", "byte order mark", "totals row");
-    assertThat(importText("id,x\nNULL,a\n", "--null \\N ").getVertices()).hasSize(1);
+    assertThat(importText("id,x\nNULL,a\n", "--verbatim id ").getVertices()).hasSize(1);
   }
 
   @Test

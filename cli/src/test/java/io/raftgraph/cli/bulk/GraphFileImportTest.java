@@ -66,15 +66,13 @@ class GraphFileImportTest {
   }
 
   @Test
-  void keyWithADecimalPointAndTotalsRowCauseWarnings() throws IOException {
+  void onlyAKeyMakesATotalsRow() throws IOException {
     assertThat(
             DryRun.runImport(
                     "--vertex-label account",
-                    writeFile("v.csv", "~id,amount:int\n1.0,5\n2.0,6\nTotal,11\n"))
+                    writeFile("v.csv", "~id,amount:int\n1,5\n2,6\nTotal,11\n"))
                 .errorOutput())
-        .contains(
-            "v.csv:2: the key \"1.0\" has a decimal point",
-            "v.csv:4: the key \"Total\" looks like");
+        .contains("v.csv:4: the key \"Total\" looks like");
     assertThat(
             DryRun.runImport(
                     "--vertex-label account",
@@ -103,7 +101,7 @@ class GraphFileImportTest {
     String start = ExportFormat.HEADER + "\n" + EXPORTED_VERTEX;
     DryRun.runImport("", writeFile("a", start)).assertRefusal("truncated");
     DryRun.runImport("", writeFile("b", start + EXPORT_TRAILER)).assertRefusal("counts 2 rows");
-    DryRun.runImport("", writeFile("c", "{\"raftgraph_export\":2}\n")).assertRefusal("format 2");
+    DryRun.runImport("", writeFile("c", "{\"raftgraph_export\":3}\n")).assertRefusal("format 3");
     DryRun.runImport("", writeFile("d", "{\"id\":2}\n")).assertRefusal("--edges");
     DryRun.runImport("", writeFile("e", "from,to\n1,2\n")).assertRefusal("--edges");
     DryRun.runImport("", directory.resolve("absent")).assertRefusal("no such file");

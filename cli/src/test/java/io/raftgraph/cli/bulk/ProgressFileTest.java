@@ -3,7 +3,6 @@ package io.raftgraph.cli.bulk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.raftgraph.cli.bulk.StoredEdgeMatcher.EqualValues;
 import io.raftgraph.protocol.v1.RoutingResponse;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -32,27 +31,30 @@ class ProgressFileTest {
   }
 
   @Test
-  void resumeRequiresTheSavedEqualValuesOption() throws IOException {
-    startRun(EqualValues.MERGE);
+  void resumeKeepsTheSavedBatch() throws IOException {
+    startRun("monday");
 
-    assertThatThrownBy(createProgressFile(EqualValues.SEPARATE)::loadProgress)
+    assertThatThrownBy(createProgressFile("tuesday")::loadProgress)
         .hasMessageContaining("other options");
-    assertThatThrownBy(createProgressFile(null)::loadProgress)
-        .hasMessageContaining("other options");
-    assertThat(createProgressFile(EqualValues.MERGE).loadProgress()).isPresent();
+    ProgressFile resumedRun = createProgressFile(null);
+    assertThat(resumedRun.loadProgress().orElseThrow().resolveBatch()).isEqualTo("monday");
+    resumedRun.saveProgress(new ImportTotals(), 0);
+    assertThat(createProgressFile("monday").loadProgress()).isPresent();
   }
 
   @Test
-  void resumeMayAddTheEqualValuesOption() throws IOException {
+  void fileOfRelease030ResumesInTheLegacyBatchUnlessItHasEqualValues() throws IOException {
     startRun(null);
+    Path file = directory.resolve("progress.json");
+    String content = Files.readString(file).replace("\"format_version\":4", "\"format_version\":3");
 
-    assertThat(createProgressFile(EqualValues.SEPARATE).loadProgress()).isPresent();
-  }
+    Files.writeString(file, content.replace("\"batch\":\"default\"", "\"equal_values\":null"));
+    assertThat(createProgressFile(null).loadProgress().orElseThrow().resolveBatch())
+        .isEqualTo("legacy");
 
-  @Test
-  void writerIdDoesNotDependOnTheEqualValuesOption() throws IOException {
-    assertThat(startRun(EqualValues.MERGE).createWriterFields().getWriterId())
-        .isEqualTo(startRun(EqualValues.SEPARATE).createWriterFields().getWriterId());
+    Files.writeString(file, content.replace("\"batch\":\"default\"", "\"equal_values\":\"MERGE\""));
+    assertThatThrownBy(createProgressFile(null)::loadProgress)
+        .hasMessageContaining("--equal-values");
   }
 
   @Test
@@ -78,15 +80,15 @@ class ProgressFileTest {
         .hasMessageContaining("progress.json");
   }
 
-  private ProgressFile startRun(@Nullable EqualValues equalValues) throws IOException {
-    ProgressFile progress = createProgressFile(equalValues);
+  private ProgressFile startRun(@Nullable String batch) throws IOException {
+    ProgressFile progress = createProgressFile(batch);
     progress.saveProgress(new ImportTotals(), 0);
     return progress;
   }
 
-  private ProgressFile createProgressFile(@Nullable EqualValues equalValues) throws IOException {
+  private ProgressFile createProgressFile(@Nullable String batch) throws IOException {
     MappingOptions options = new MappingOptions();
-    options.equalValues = equalValues;
+    options.batch = batch;
     return new ProgressFile(
         directory.resolve("progress.json"),
         List.of(),

@@ -1,0 +1,212 @@
+package io.raftgraph.testing.bulk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.raftgraph.client.Elements;
+import io.raftgraph.client.Mutations;
+import io.raftgraph.protocol.v1.Edge;
+import io.raftgraph.protocol.v1.Step;
+import io.raftgraph.protocol.v1.TraverseRequest;
+import io.raftgraph.protocol.v1.VertexId;
+import io.raftgraph.testing.process.CommandResult;
+import io.raftgraph.testing.process.TestCluster;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Imports of edges without a key column. Each test uses its own label. */
+class BatchImportIT {
+  private static final VertexId ANN = Elements.createVertexId("account", "ann");
+  private static final VertexId BOB = Elements.createVertexId("account", "bob");
+  private static final String MORNING = "from,to,fare\nann,bob,2.80\n";
+  private static final String EVENING = MORNING + "ann,eve,9.10\n";
+
+  @TempDir static Path directory;
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void startCluster() {
+    cluster = TestCluster.start(directory.resolve("cluster"), options -> options.setNodeCount(1));
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void otherFilesAreRefusedUntilANewBatchAddsAllTheirRows() {
+    importEdges("tipped", "a.csv", MORNING).requireSuccess();
+
+    assertRefused(importEdges("tipped", "a.csv", EVENING), "newest batches: \"default\"");
+    assertRefused(importEdges("tipped", "b.csv", MORNING), "already has other imports");
+    assertThat(readEdges("tipped")).hasSize(1);
+
+    importEdges("tipped", "a.csv", EVENING, "--batch=evening").requireSuccess();
+    importEdges("tipped", "a.csv", EVENING, "--batch=evening").requireSuccess();
+    importEdges("tipped", "a.csv", MORNING).requireSuccess();
+    assertThat(readEdges("tipped")).hasSize(3);
+  }
+
+  @Test
+  void overlappingFilesOfOneBatchStoreEqualRowsOnce() {
+    importEdges("sent", "a.csv", MORNING).requireSuccess();
+
+    importEdges("sent", "b.csv", EVENING + "ann,bob,2.80\n", "--batch=default").requireSuccess();
+
+    assertThat(readEdges("sent")).hasSize(3);
+  }
+
+  @Test
+  void fileOfANamedBatchIsRefusedWithoutItsName() {
+    importEdges("lent", "a.csv", MORNING, "--batch=monday").requireSuccess();
+
+    assertRefused(importEdges("lent", "a.csv", MORNING), "\"monday\"");
+  }
+
+  @Test
+  void repeatedImportKeepsAnEdgeThatHasChanged() {
+    importEdges("owed", "a.csv", MORNING).requireSuccess();
+    String key = readEdges("owed").getFirst().getKey();
+    cluster.getClient().write(Mutations.putEdge(ANN, "owed", BOB, key, 5000, Map.of("fare", 3)));
+
+    importEdges("owed", "a.csv", MORNING, "--type=fare:string").requireSuccess();
+
+    assertThat(readEdges("owed")).extracting(Edge::getKey).containsExactly(key);
+  }
+
+  @Test
+  void jsonRowsThatDifferInASpellingOrAnEmptyStringAreDifferentEdges() {
+    for (String version : List.of("1.10", "1.1", "\"\"", "null", "1.10", "null")) {
+      String row = "{\"from\":\"ann\",\"to\":\"bob\",\"version\":" + version + "}";
+      importEdges("installed", "a.jsonl", row, "--type=version:string", "--batch=default")
+          .requireSuccess();
+    }
+
+    assertThat(readEdges("installed"))
+        .extracting(edge -> Elements.toMap(edge.getPropertiesList()).get("version"))
+        .containsExactlyInAnyOrder("1.10", "1.1", "", null);
+  }
+
+  @Test
+  void legacyBatchHasTheKeysOfRelease020() {
+    String releasedKey = "SXsIfluebYAAAAAA";
+    cluster.getClient().write(Mutations.putEdge(ANN, "wired", BOB, releasedKey, 0, Map.of()));
+    String row = "{\"from\":\"ann\",\"to\":\"bob\",\"amount\":12.50}";
+
+    assertRefused(importEdges("wired", "a.jsonl", row), "already has edges");
+    importEdges("wired", "a.jsonl", row, "--batch=legacy").requireSuccess();
+
+    assertThat(readEdges("wired")).extracting(Edge::getKey).containsExactly(releasedKey);
+  }
+
+  @Test
+  void oneOfSeveralImportsThatStartTogetherIsAccepted() {
+    List<CompletableFuture<CommandResult>> runs =
+        IntStream.range(0, 6)
+            .mapToObj(
+                index ->
+                    CompletableFuture.supplyAsync(
+                        () -> importEdges("raced", "raced" + index + ".csv", MORNING),
+                        Thread::startVirtualThread))
+            .toList();
+
+    assertThat(runs).filteredOn(run -> run.join().exitCode() == 0).hasSize(1);
+    assertThat(readEdges("raced")).hasSize(1);
+  }
+
+  @Test
+  void resumedImportKeepsItsBatch() throws IOException {
+    Path file =
+        Files.writeString(directory.resolve("long.csv"), "from,to\n" + "ann,bob\n".repeat(3000));
+    CompletableFuture<CommandResult> interrupted =
+        CompletableFuture.supplyAsync(
+            () -> runImport(cluster, "billed", file, "--batch=monday", "--rate=20"),
+            Thread::startVirtualThread);
+    await().atMost(TestCluster.TIMEOUT).until(() -> readEdges("billed").size() >= 20);
+
+    runImport(cluster, "billed", file, "--resume").requireSuccess();
+    assertThat(interrupted.join().errorOutput()).contains("Another run of this import");
+    runImport(cluster, "billed", file, "--batch=monday").requireSuccess();
+
+    assertThat(readEdges("billed")).hasSize(3000);
+  }
+
+  @Test
+  void copyOfTheClusterStillNeedsABatchAndHasTheSameKeys() throws IOException {
+    Path file = Files.writeString(directory.resolve("copied.csv"), MORNING);
+    runImport(cluster, "copied", file).requireSuccess();
+    String backup = "--dir=" + directory.resolve("backup");
+    String export = directory.resolve("export.jsonl").toString();
+    cluster.runCommand("backup", backup).requireSuccess();
+    cluster.runCommand("export", export).requireSuccess();
+
+    for (String[] command :
+        List.of(
+            new String[] {"restore", backup},
+            new String[] {"import", export, "--progress-file=" + export + ".progress"})) {
+      try (TestCluster copy =
+          TestCluster.start(directory.resolve(command[0]), options -> options.setNodeCount(1))) {
+        copy.runCommand(command).requireSuccess();
+
+        assertRefused(runImport(copy, "copied", file), "already has edges");
+        assertThat(runImport(copy, "copied", file, "--batch=default").requireSuccess().output())
+            .contains("0 created, 0 updated, 1 unchanged");
+      }
+    }
+  }
+
+  private static void assertRefused(CommandResult result, String expectedCause) {
+    assertThat(result.errorOutput()).contains(expectedCause, "--batch with a new name");
+    assertThat(result.exitCode()).isEqualTo(1);
+  }
+
+  private static List<Edge> readEdges(String label) {
+    return cluster
+        .getClient()
+        .traverse(
+            TraverseRequest.newBuilder()
+                .addStart(ANN)
+                .addSteps(Step.newBuilder().addLabels(label))
+                .setResult(TraverseRequest.Result.EDGES)
+                .build())
+        .getEdgesList();
+  }
+
+  private static CommandResult importEdges(
+      String label, String fileName, String content, String... options) {
+    try {
+      return runImport(
+          cluster, label, Files.writeString(directory.resolve(fileName), content), options);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static CommandResult runImport(
+      TestCluster target, String label, Path file, String... options) {
+    List<String> arguments =
+        new ArrayList<>(
+            List.of(
+                "import",
+                "--timeout=60s",
+                "--progress-file=" + file + ".progress",
+                "--label=" + label,
+                "--source=account:from",
+                "--target=account:to",
+                "--edges=" + file));
+    arguments.addAll(List.of(options));
+    return target.runCommand(arguments.toArray(String[]::new));
+  }
+}
