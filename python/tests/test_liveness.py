@@ -12,8 +12,9 @@ import grpc
 import pytest
 from local_cluster import SHARD_COUNT, read_batches, wait_until, write_vertices
 
-from raftgraph import Client, IncompleteWriteError, RaftGraphError, _clock, put_vertex
+from raftgraph import Client, IncompleteWriteError, RaftGraphError, put_vertex
 from raftgraph._batching import BatchStream
+from raftgraph._routing import Router
 
 
 @pytest.mark.parametrize("condition_count", [45, 48, 49, 50, 51, 120])
@@ -49,13 +50,13 @@ def test_member_closes_while_no_node_answers(cluster):
 def test_consumer_refreshes_the_routing_table_without_a_failure(client, monkeypatch):
     with client.start_consumer(start="LATEST"):
         reported_times = []
-        monkeypatch.setattr(_clock.ClusterClock, "observe_time", reported_times.append)
+        monkeypatch.setattr(Router, "record_cluster_time", reported_times.append)
         wait_until(lambda: reported_times)
 
 
 def test_admin_call_that_arrives_after_its_timeout_is_refused(client, monkeypatch):
     wait_until(lambda: client.get_routing()["cluster_time_ms"])
-    monkeypatch.setattr(_clock.ClusterClock, "get_time_ms", lambda _: 1)
+    monkeypatch.setattr(Router, "get_cluster_time_ms", lambda _: 1)
     with pytest.raises(RaftGraphError, match="raftgraph-deadline-time-ms"):
         client.set_edge_ttl(label="unused", ttl_ms=0)
 
@@ -100,27 +101,44 @@ def test_write_succeeds_although_its_upload_exceeds_the_silence_timeout(cluster,
         client.write(mutations=[mutation])
 
 
-def test_estimate_ignores_a_report_that_waited_during_a_pause(monkeypatch):
-    now_ms = 0
-    monkeypatch.setattr(_clock, "_read_clocks", lambda: (now_ms, now_ms))
-    clock = _clock.ClusterClock()
-    clock.observe_time(1_000_000)
-    now_ms = 600_000
-    clock.observe_time(1_000_001)
-    assert clock.get_time_ms() == 1_600_000
-
-    now_ms += 2000
-    clock.observe_time(1_002_001)
-    assert clock.get_time_ms() == 1_002_001
+def test_ended_attempts_do_not_stay_queued_while_a_node_reads_nothing(cluster, monkeypatch):
+    streams = set()
+    with Client(cluster.get_addresses()) as client:
+        client.get(vertex=("account", "unread"))
+        monkeypatch.setattr(BatchStream, "_take_request", lambda stream: streams.add(stream))
+        with pytest.raises(RaftGraphError, match="UNAVAILABLE"):
+            client.get(vertex=("account", "unread"), timeout_ms=50)
+        assert streams
+        assert not any(attempt.outcome.done() for stream in streams for attempt in stream._unsent)
 
 
-def test_retry_request_has_a_time_after_a_step_of_the_wall_clock(cluster, monkeypatch):
+def test_new_write_replaces_an_outdated_cluster_time(cluster, monkeypatch):
+    with Client(cluster.get_addresses()) as client:
+        write = {"mutations": [put_vertex(vertex=("account", "outdated"))]}
+        cluster_time_ms = client.write(**write)["cluster_time_ms"]
+        outdated_times = [cluster_time_ms - 3_600_000]
+        get_time_ms = Router.get_cluster_time_ms
+        monkeypatch.setattr(
+            Router,
+            "get_cluster_time_ms",
+            lambda router: outdated_times.pop() if outdated_times else get_time_ms(router),
+        )
+        assert not client.write(**write).get("duplicate")
+        assert not outdated_times
+
+        with pytest.raises(IncompleteWriteError, match="older than write"):
+            client.write(**write, first_attempt_time_ms=cluster_time_ms - 3_600_000, timeout_ms=500)
+
+
+@pytest.mark.parametrize(("reported_time_ms", "expected_time_ms"), [(5000, 5000), (0, 1)])
+def test_retry_request_has_a_time(cluster, monkeypatch, reported_time_ms, expected_time_ms):
     with Client(cluster.get_addresses(), timeout_ms=1000) as client:
-        write = {"mutations": [put_vertex(vertex=("account", "stepped"))]}
-        start_time_ms = client.write(**write, timeout_ms=30_000)["cluster_time_ms"]
-        with cluster.interrupt_nodes(signal.SIGSTOP, *cluster.nodes):
-            read_clocks = _clock._read_clocks
-            monkeypatch.setattr(_clock, "_read_clocks", lambda: (read_clocks()[0], 1e15))
-            with pytest.raises(IncompleteWriteError) as failure:
-                client.write(**write)
-    assert abs(failure.value.retry_request["first_attempt_time_ms"] - start_time_ms) < 10_000
+        write = {"mutations": [put_vertex(vertex=("account", "unanswered"))]}
+        client.write(**write, timeout_ms=30_000)
+        monkeypatch.setattr(Router, "get_cluster_time_ms", lambda _: reported_time_ms)
+        with (
+            cluster.interrupt_nodes(signal.SIGSTOP, *cluster.nodes),
+            pytest.raises(IncompleteWriteError) as failure,
+        ):
+            client.write(**write)
+    assert failure.value.retry_request["first_attempt_time_ms"] == expected_time_ms

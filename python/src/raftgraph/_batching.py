@@ -84,7 +84,7 @@ class BatchStream(NodeStream):
         return batch
 
     def _handle_response(self, response: Any) -> None:
-        self._router.clock.observe_time(response.cluster_time_ms)
+        self._router.record_cluster_time(response.cluster_time_ms)
         if response.routing_version != self._routing_version:
             self._routing_version = response.routing_version
             self._router.request_refresh(self.address)
@@ -140,6 +140,9 @@ class BatchStream(NodeStream):
                 has_new_leader = self._router.get_leader(attempt.shard) not in attempt.known_leaders
                 if has_new_leader or attempt.deadline < stall_time:
                     _fail_attempt(attempt, error, was_sent)
+        # A node that answers probes but reads no requests must not make ended attempts pile up.
+        if self._unsent and self._unsent[0].start_time < stall_time:
+            self._unsent = deque(attempt for attempt in self._unsent if not attempt.outcome.done())
 
     def _handle_close(self, error: RaftGraphError) -> None:
         # A node that refuses the token is healthy, and later requests must get the same refusal.

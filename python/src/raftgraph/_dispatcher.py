@@ -33,6 +33,15 @@ _STALL_REFUSAL = (
     "this node was paused or stalled, so the request may be outdated and was not applied; retry",
 )
 _STALL_RETRY_DELAY_S = 0.25
+_EXPIRED_ATTEMPT_REFUSAL = (
+    "OUTCOME_UNKNOWN",
+    "first_attempt_time_ms is older than write.deduplication.window, so this attempt was refused;"
+    " read the data to learn whether an earlier attempt was applied",
+)
+_OUTDATED_TIME_MESSAGE = (
+    "the client's cluster time was outdated, so the write was not applied; retry"
+)
+_INCOMPLETE_CODES = ("OUTCOME_UNKNOWN", "PARTIALLY_APPLIED")
 
 
 class Dispatcher:
@@ -102,7 +111,7 @@ class Dispatcher:
     async def _send_unary_attempt(self, method_name: str, request: Any, timeout_s: float) -> Any:
         address = await self.router.find_responsive_address(self.router.seed_addresses[0])
         # Lets the node refuse a command that the network delivers after its timeout.
-        time_ms = self.router.clock.get_time_ms()
+        time_ms = self.router.get_cluster_time_ms()
         deadline_time_ms = round(time_ms + 1000 * timeout_s) if time_ms else 0
         try:
             return await self.channels.call_unary(
@@ -118,16 +127,13 @@ class Dispatcher:
         if not request.request_id:
             request.request_id = secrets.token_urlsafe(15)
             request.request_id_is_unique = True
-        if not request.first_attempt_time_ms:
-            request.first_attempt_time_ms = self.router.clock.get_time_ms()
-        get_start_time_ms = self.router.clock.capture_time()
         try:
             return await self._send_batched("write", request, start_time, is_resent)
         except RaftGraphError as error:
-            if error.code not in ("OUTCOME_UNKNOWN", "PARTIALLY_APPLIED"):
+            if error.code not in _INCOMPLETE_CODES:
                 raise
             # A retry request without a time would count as a new write, however late it is sent.
-            request.first_attempt_time_ms = request.first_attempt_time_ms or get_start_time_ms()
+            request.first_attempt_time_ms = request.first_attempt_time_ms or 1
             raise _create_incomplete_error(error, request) from None
 
     async def _send_reads(self, reads: Sequence[Any]) -> Any:
@@ -159,7 +165,11 @@ class Dispatcher:
         shard = self.router.get_shard(request)
         retries: RetryState | None = None
         avoided_node = 0
+        # The client chooses first_attempt_time_ms until an attempt may have been applied.
+        is_new_write = kind == "write" and not request.first_attempt_time_ms
         while True:
+            if is_new_write:
+                request.first_attempt_time_ms = self.router.get_cluster_time_ms()
             node, stream = self._select_stream(shard, avoided_node)
             if stream is None:
                 message = "no node of the cluster is reachable"
@@ -175,6 +185,9 @@ class Dispatcher:
             if not isinstance(outcome, RaftGraphError):
                 self._retry_queue.record_success(retries)
                 return outcome
+            if is_new_write and (outcome.code, outcome.message) == _EXPIRED_ATTEMPT_REFUSAL:
+                outcome = RaftGraphError("UNAVAILABLE", _OUTDATED_TIME_MESSAGE)
+            is_new_write = is_new_write and outcome.code not in _INCOMPLETE_CODES
             if outcome.code in ("UNAVAILABLE", "NO_QUORUM", "OUTCOME_UNKNOWN"):
                 self.router.request_refresh()
             # Another node would only forward the request to the same overloaded leader.

@@ -1,4 +1,4 @@
-"""The routing table and the cluster's clock."""
+"""The routing table and the last reported cluster time."""
 
 import asyncio
 import math
@@ -12,7 +12,6 @@ import xxhash
 
 from raftgraph import _schema
 from raftgraph._channels import Channels, TransportError
-from raftgraph._clock import ClusterClock
 from raftgraph._errors import RaftGraphError
 from raftgraph._tasks import TaskSet
 
@@ -35,7 +34,6 @@ class Router:
         if not addresses or not all(re.fullmatch(r"[^\s/]+:\d{1,5}", item) for item in addresses):
             raise ValueError(f"addresses must be one or more HOST:PORT, but is {addresses!r}")
         self.table: Any = None
-        self.clock = ClusterClock()
         self.addresses_by_node: dict[int, str] = {}
         # Why the last search failed, unless a node has sent its table since.
         self.search_error: RaftGraphError | None = None
@@ -43,6 +41,8 @@ class Router:
         self._channels = channels
         self._timeout_s = timeout_s
         self._update_time = 0.0
+        # The last reported cluster_time_ms minus the monotonic time of its receipt.
+        self._cluster_time_offset_ms: float | None = None
         # A failed refresh needs no handling: the failure of the next attempt starts another.
         self._tasks = TaskSet(on_failure=lambda _: None)
         self._refresh: asyncio.Task[Any] | None = None
@@ -109,6 +109,15 @@ class Router:
         )
         raise self.search_error
 
+    def get_cluster_time_ms(self) -> int:
+        """Returns the last reported time plus the time since, or 0 if there is none."""
+        offset_ms = self._cluster_time_offset_ms
+        return 0 if offset_ms is None else int(time.monotonic() * 1000 + offset_ms)
+
+    def record_cluster_time(self, cluster_time_ms: int) -> None:
+        if cluster_time_ms:
+            self._cluster_time_offset_ms = cluster_time_ms - time.monotonic() * 1000
+
     def get_shard_count(self) -> int:
         return len(self.table.leaders)
 
@@ -159,7 +168,7 @@ class Router:
             self.addresses_by_node = {
                 node.id: node.grpc_address for node in table.cluster_map.nodes
             }
-            self.clock.observe_time(table.cluster_time_ms)
+        self.record_cluster_time(table.cluster_time_ms)
         return address, table.isolated
 
 

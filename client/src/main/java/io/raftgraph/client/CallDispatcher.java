@@ -46,10 +46,12 @@ final class CallDispatcher {
   private static final ErrorDetail OVERLOADED_ERROR =
       Errors.createDetail(
           ErrorCode.OVERLOADED,
-          "the client's unanswered requests exceed maxInFlightBytes; retry later");
+          "the client's unanswered requests and the results that wait for its callback executor"
+              + " exceed maxInFlightBytes; retry later");
 
   private final EventLoop loop;
   private final TopologyTracker tracker;
+  private final CallbackQueue callbacks;
   private final CallRouter router;
   private final long maxInFlightBytes;
   private final AtomicLong inFlightBytes = new AtomicLong();
@@ -70,11 +72,12 @@ final class CallDispatcher {
       EventLoop loop,
       ChannelPool channels,
       TopologyTracker tracker,
-      ClusterClock clock,
+      CallbackQueue callbacks,
       long maxInFlightBytes,
       @Nullable String rack) {
     this.loop = loop;
     this.tracker = tracker;
+    this.callbacks = callbacks;
     this.maxInFlightBytes = maxInFlightBytes;
     readRetries = createRetryQueue();
     writeRetries = createRetryQueue();
@@ -88,23 +91,26 @@ final class CallDispatcher {
                     channels.getChannel(node.getGrpcAddress()),
                     this,
                     tracker,
-                    clock,
                     hedgePolicy));
   }
 
-  void submitCall(PendingCall call) {
+  /** Returns null, or a refusal that the caller must report instead of the call's handler. */
+  @Nullable ErrorDetail submitCall(PendingCall call) {
     if (call.request.length > Limits.MAX_REQUEST_BYTES) {
       // The node would close the stream, and so fail the other calls on it.
-      call.handler.onError(
-          Errors.createDetail(
-              ErrorCode.LIMIT_EXCEEDED,
-              "the request has %d bytes and the limit is %d; split it"
-                  .formatted(call.request.length, Limits.MAX_REQUEST_BYTES)));
-    } else if (inFlightBytes.addAndGet(call.getMemoryBytes()) > maxInFlightBytes) {
-      refuseCall(call, OVERLOADED_ERROR);
-    } else {
-      enqueueCall(call);
+      return Errors.createDetail(
+          ErrorCode.LIMIT_EXCEEDED,
+          "the request has %d bytes and the limit is %d; split it"
+              .formatted(call.request.length, Limits.MAX_REQUEST_BYTES));
     }
+    long usedBytes = inFlightBytes.addAndGet(call.getMemoryBytes()) + callbacks.getQueuedBytes();
+    if (closed || usedBytes > maxInFlightBytes) {
+      inFlightBytes.addAndGet(-call.getMemoryBytes());
+      call.recordFailure(closed ? CLOSED_ERROR : OVERLOADED_ERROR, call.deadlineMs);
+      return call.getFinalError();
+    }
+    enqueueCall(call);
+    return null;
   }
 
   void completeCall(PendingCall call, byte[] response, int offset, int length) {
@@ -133,7 +139,7 @@ final class CallDispatcher {
         error.getCode() == ErrorCode.UNAVAILABLE
             || error.getCode() == ErrorCode.NO_QUORUM
             || error.getCode() == ErrorCode.OUTCOME_UNKNOWN;
-    long backoffMs = call.recordFailure(error, ClusterClock.getMonotonicMs());
+    long backoffMs = call.recordFailure(error, MonotonicClock.getTimeMs());
     if (backoffMs < 0 || closed) {
       failCall(call, call.getFinalError());
     } else {
@@ -158,7 +164,7 @@ final class CallDispatcher {
   boolean hedgeRead(PendingCall call) {
     Topology topology = tracker.getTopology();
     int shard = ShardRouting.getShard(call.vertexHash, topology.getShardCount());
-    long nowMs = ClusterClock.getMonotonicMs();
+    long nowMs = MonotonicClock.getTimeMs();
     NodeConnection replica = router.selectReplica(call, topology, shard, call.attemptNode, nowMs);
     if (replica == null
         || replica.isWarmingUp
@@ -189,7 +195,7 @@ final class CallDispatcher {
     return new RetryQueue(
         loop,
         maxInFlightBytes / 4,
-        ClusterClock::getMonotonicMs,
+        MonotonicClock::getTimeMs,
         this::enqueueCall,
         call -> failCall(call, call.getFinalError()));
   }
@@ -225,7 +231,7 @@ final class CallDispatcher {
     }
     Topology topology = tracker.getTopology();
     router.updateConnections(topology);
-    long nowMs = ClusterClock.getMonotonicMs();
+    long nowMs = MonotonicClock.getTimeMs();
     long nowNs = System.nanoTime();
     PendingCall call;
     for (int i = 0; i < MAX_CALLS_PER_DISPATCH && (call = readyCalls.poll()) != null; i++) {
@@ -252,6 +258,7 @@ final class CallDispatcher {
                   ErrorCode.UNAVAILABLE, NO_NODE_ERROR.getMessage() + ": " + cause.getMessage()));
       return;
     }
+    call.updateFirstAttemptTime(tracker::getClusterTimeMs);
     call.attemptTimeMs = nowMs;
     call.attemptLeader = topology.getLeader(shard);
     boolean isBusy = isBusy();
@@ -297,7 +304,7 @@ final class CallDispatcher {
         .getConnections()
         .forEach(connection -> connection.hedgeSlowReads(hedgePolicy.getDelayNs(), nowNs));
     router.getConnections().forEach(NodeConnection::flush);
-    if (ClusterClock.getMonotonicMs() >= nextStallCheckMs) {
+    if (MonotonicClock.getTimeMs() >= nextStallCheckMs) {
       checkStalledCalls();
     }
     scheduleStallCheck();
@@ -308,7 +315,7 @@ final class CallDispatcher {
       topologySuspect = false;
       tracker.refreshTopology();
     }
-    long nowMs = ClusterClock.getMonotonicMs();
+    long nowMs = MonotonicClock.getTimeMs();
     router.getConnections().forEach(connection -> connection.checkStalledCalls(nowMs));
     int unansweredCount =
         router.getConnections().stream().mapToInt(NodeConnection::getUnansweredCount).sum();
@@ -319,14 +326,9 @@ final class CallDispatcher {
   /** Thread-safe. */
   private void failReadyCalls() {
     for (PendingCall call = readyCalls.poll(); call != null; call = readyCalls.poll()) {
-      refuseCall(call, CLOSED_ERROR);
+      call.recordFailure(CLOSED_ERROR, call.deadlineMs);
+      failCall(call, call.getFinalError());
     }
-  }
-
-  /** Fails {@code call} without a further attempt. Thread-safe. */
-  private void refuseCall(PendingCall call, ErrorDetail refusal) {
-    call.recordFailure(refusal, call.deadlineMs);
-    failCall(call, call.getFinalError());
   }
 
   private void failCall(PendingCall call, ErrorDetail error) {

@@ -86,8 +86,10 @@ public final class ClientBuilder {
   }
 
   /**
-   * Bounds the memory of unanswered requests, each counted as its size plus 256 bytes. Further
-   * requests fail at once with {@code OVERLOADED}. Default: 64 MiB.
+   * Bounds the memory of unanswered requests and of the results that wait for the callback
+   * executor, each counted as its size plus 256 bytes. Further requests fail at once with {@code
+   * OVERLOADED}, as does a read whose response arrives while the results alone exceed the bound.
+   * Default: 64 MiB.
    */
   public ClientBuilder setMaxInFlightBytes(long maxInFlightBytes) {
     this.maxInFlightBytes = maxInFlightBytes;

@@ -31,10 +31,10 @@ final class EncodedWrites {
   }
 
   /** The last occurrence of a field wins, so the fields of {@code identity} take effect. */
-  static byte[] appendIdentity(WireWriter request, WriteRequest identity) {
+  static byte[] appendIdentity(byte[] request, int length, WriteRequest identity) {
     byte[] suffix = identity.toByteArray();
-    byte[] encoded = Arrays.copyOf(request.array(), request.size() + suffix.length);
-    System.arraycopy(suffix, 0, encoded, request.size(), suffix.length);
+    byte[] encoded = Arrays.copyOf(request, length + suffix.length);
+    System.arraycopy(suffix, 0, encoded, length, suffix.length);
     return encoded;
   }
 }

@@ -56,7 +56,6 @@ final class NodeConnection implements BatchStream.Listener {
   private final ManagedChannel channel;
   private final CallDispatcher dispatcher;
   private final TopologyTracker tracker;
-  private final ClusterClock clock;
 
   // Both collections are ordered by attempt time.
   @SuppressWarnings("JdkObsolete") // A change of leader removes many calls from the middle.
@@ -95,7 +94,6 @@ final class NodeConnection implements BatchStream.Listener {
       ManagedChannel channel,
       CallDispatcher dispatcher,
       TopologyTracker tracker,
-      ClusterClock clock,
       HedgePolicy hedgePolicy) {
     rack = node.getRack();
     readLatency = new ReadLatency(hedgePolicy, System.nanoTime());
@@ -105,7 +103,6 @@ final class NodeConnection implements BatchStream.Listener {
     this.channel = channel;
     this.dispatcher = dispatcher;
     this.tracker = tracker;
-    this.clock = clock;
     routingVersion = tracker.getTopology().routing().getRoutingVersion();
     watchChannelState();
   }
@@ -139,7 +136,7 @@ final class NodeConnection implements BatchStream.Listener {
       return;
     }
     lastFlushNs = System.nanoTime();
-    long nowMs = ClusterClock.getMonotonicMs();
+    long nowMs = MonotonicClock.getTimeMs();
     if (sentCalls.isEmpty() && (isDetached || needsConnectionCheck())) {
       closeStream();
     }
@@ -235,8 +232,8 @@ final class NodeConnection implements BatchStream.Listener {
 
   @Override
   public void onBatchEnd(long clusterTimeMs, long reportedVersion) {
-    receiveTimeMs = ClusterClock.getMonotonicMs();
-    clock.observeTime(clusterTimeMs);
+    receiveTimeMs = MonotonicClock.getTimeMs();
+    tracker.recordClusterTime(clusterTimeMs, receiveTimeMs);
     if (reportedVersion != routingVersion && !fetchingTopology) {
       routingVersion = reportedVersion;
       // After a failover, every node reports the same new version.

@@ -3,12 +3,17 @@ package io.raftgraph.client;
 import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
+import io.raftgraph.protocol.v1.WriteRequest;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** One request across its attempts. Owned by the client's loop after submission. */
 final class PendingCall {
-  private static final int OVERHEAD_BYTES = 256;
+  static final int OVERHEAD_BYTES = 256;
+
   private static final long MAX_BACKOFF_MS = 500;
   private static final int UNPACED_RETRY_COUNT = 2;
   private static final int MIN_LARGE_REQUEST_BYTES = 16 << 10;
@@ -16,6 +21,11 @@ final class PendingCall {
 
   /** Retries end before the server's default deduplication window of 5 minutes does. */
   private static final long MAX_RETRY_PERIOD_MS = Duration.ofMinutes(4).toMillis();
+
+  private static final ErrorDetail OUTDATED_TIME_ERROR =
+      Errors.createDetail(
+          ErrorCode.UNAVAILABLE,
+          "the client's cluster time was outdated, so the write was not applied; retry");
 
   private static final long PROBE_TIMEOUT_MS = 1000;
   private static final ResponseHandler DISCARDING_HANDLER =
@@ -30,10 +40,11 @@ final class PendingCall {
   final CallType type;
   final long vertexHash;
 
-  final byte[] request;
+  byte[] request;
   final ResponseHandler handler;
   final long deadlineMs;
   private final long retryDeadlineMs;
+  private final int memoryBytes;
 
   /**
    * With less time left, a retry on an overloaded node would only turn a refusal into a timeout.
@@ -66,6 +77,14 @@ final class PendingCall {
 
   private boolean wasOverloaded;
 
+  /**
+   * Is told each new {@code first_attempt_time_ms}. Null if the caller chose that time, and once an
+   * attempt may have been applied.
+   */
+  private @Nullable LongConsumer firstAttemptTimeListener;
+
+  private boolean needsFirstAttemptTime;
+
   /** The combined error of all attempts. */
   private ErrorDetail error = ErrorDetail.getDefaultInstance();
 
@@ -77,7 +96,8 @@ final class PendingCall {
 
     this.request = request;
     this.handler = handler;
-    attemptTimeMs = ClusterClock.getMonotonicMs();
+    memoryBytes = request.length + OVERHEAD_BYTES;
+    attemptTimeMs = MonotonicClock.getTimeMs();
     deadlineMs = attemptTimeMs + timeoutMs;
     retryDeadlineMs = attemptTimeMs + Math.min(timeoutMs, MAX_RETRY_PERIOD_MS);
     overloadMarginMs = Math.min(timeoutMs / 10, MAX_BACKOFF_MS);
@@ -120,7 +140,7 @@ final class PendingCall {
   }
 
   int getMemoryBytes() {
-    return request.length + OVERHEAD_BYTES;
+    return memoryBytes;
   }
 
   /** Returns the node that the next attempt should avoid, or 0. */
@@ -174,6 +194,14 @@ final class PendingCall {
   /** Records a failed attempt. Returns the backoff before the next one, or -1 if there is none. */
   long recordFailure(ErrorDetail failure, long nowMs) {
     firstFailureTimeMs = Math.min(firstFailureTimeMs, nowMs);
+    if (firstAttemptTimeListener != null && failure.equals(Errors.EXPIRED_ATTEMPT_REFUSAL)) {
+      // The client's time was outdated, as after a pause, and no attempt has been applied.
+      needsFirstAttemptTime = true;
+      failure = OUTDATED_TIME_ERROR;
+    } else if (failure.getCode() == ErrorCode.OUTCOME_UNKNOWN
+        || failure.getCode() == ErrorCode.PARTIALLY_APPLIED) {
+      firstAttemptTimeListener = null;
+    }
     error = AttemptErrors.mergeErrors(error, failure);
     wasOverloaded = failure.getCode() == ErrorCode.OVERLOADED;
     int exponent = failureCount++ + (wasOverloaded ? 6 : 0);
@@ -192,6 +220,26 @@ final class PendingCall {
    */
   void markResent() {
     error = createUnansweredError("an earlier call has sent this write");
+  }
+
+  /** Records that the client chose {@code timeMs}, or 0, as this write's first attempt time. */
+  void markNewWrite(long timeMs, LongConsumer listener) {
+    firstAttemptTimeListener = listener;
+    needsFirstAttemptTime = timeMs == 0;
+  }
+
+  /** Replaces a missing or refused first attempt time, if no attempt can have been applied. */
+  void updateFirstAttemptTime(LongSupplier clusterTimeMs) {
+    if (!needsFirstAttemptTime || firstAttemptTimeListener == null) {
+      return;
+    }
+    long timeMs = clusterTimeMs.getAsLong();
+    if (timeMs != 0) {
+      needsFirstAttemptTime = false;
+      WriteRequest identity = WriteRequest.newBuilder().setFirstAttemptTimeMs(timeMs).build();
+      request = EncodedWrites.appendIdentity(request, request.length, identity);
+      firstAttemptTimeListener.accept(timeMs);
+    }
   }
 
   private static boolean isRetryable(ErrorDetail error) {

@@ -41,11 +41,11 @@ import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /**
@@ -61,9 +61,8 @@ public final class RaftGraphClient implements AutoCloseable {
   private final ClientThreads threads;
   private final boolean ownsThreads;
   private final EventLoop loop;
-  private final Executor callbackExecutor;
+  private final CallbackQueue callbacks;
   private final long timeoutMs;
-  private final ClusterClock clock = new ClusterClock();
   private final ChannelPool channels;
   private final TopologyTracker tracker;
   private final CallDispatcher dispatcher;
@@ -75,14 +74,15 @@ public final class RaftGraphClient implements AutoCloseable {
     ownsThreads = options.threads == null;
     threads = options.threads == null ? new ClientThreads(1) : options.threads;
     loop = threads.getNextLoop();
-    callbackExecutor = options.callbackExecutor;
+    callbacks = new CallbackQueue(options.callbackExecutor, options.maxInFlightBytes);
     timeoutMs = options.timeout.toMillis();
     channels =
         new ChannelPool(
             loop, options.credentials, options.sslContext, options.token, options.rack != null);
-    tracker = new TopologyTracker(loop, channels, clock, options.addresses, timeoutMs);
+    tracker = new TopologyTracker(loop, channels, options.addresses, timeoutMs);
     dispatcher =
-        new CallDispatcher(loop, channels, tracker, clock, options.maxInFlightBytes, options.rack);
+        new CallDispatcher(
+            loop, channels, tracker, callbacks, options.maxInFlightBytes, options.rack);
   }
 
   /** Connects with default options to {@code addresses}: {@code HOST:PORT[,...]} of any nodes. */
@@ -104,7 +104,7 @@ public final class RaftGraphClient implements AutoCloseable {
    * @throws IncompleteWriteException if the write may have been applied, wholly or in part
    */
   public WriteResponse write(WriteRequest request) {
-    return sendBlocking(createWriteCall(request));
+    return sendBlocking(TypedCall.of(request));
   }
 
   public CompletableFuture<WriteResponse> writeAsync(Mutation... mutations) {
@@ -112,7 +112,7 @@ public final class RaftGraphClient implements AutoCloseable {
   }
 
   public CompletableFuture<WriteResponse> writeAsync(WriteRequest request) {
-    return sendTyped(createWriteCall(request), callbackExecutor);
+    return sendTyped(TypedCall.of(request), callbacks);
   }
 
   public GetResponse get(VertexId vertex) {
@@ -124,7 +124,7 @@ public final class RaftGraphClient implements AutoCloseable {
   }
 
   public CompletableFuture<GetResponse> getAsync(GetRequest request) {
-    return sendTyped(TypedCall.of(request), callbackExecutor);
+    return sendTyped(TypedCall.of(request), callbacks);
   }
 
   public TraverseResponse traverse(TraverseRequest request) {
@@ -132,7 +132,7 @@ public final class RaftGraphClient implements AutoCloseable {
   }
 
   public CompletableFuture<TraverseResponse> traverseAsync(TraverseRequest request) {
-    return sendTyped(TypedCall.of(request), callbackExecutor);
+    return sendTyped(TypedCall.of(request), callbacks);
   }
 
   public FindPathsResponse findPaths(FindPathsRequest request) {
@@ -140,7 +140,7 @@ public final class RaftGraphClient implements AutoCloseable {
   }
 
   public CompletableFuture<FindPathsResponse> findPathsAsync(FindPathsRequest request) {
-    return sendTyped(TypedCall.of(request), callbackExecutor);
+    return sendTyped(TypedCall.of(request), callbacks);
   }
 
   public SubgraphResponse getSubgraph(SubgraphRequest request) {
@@ -148,7 +148,7 @@ public final class RaftGraphClient implements AutoCloseable {
   }
 
   public CompletableFuture<SubgraphResponse> getSubgraphAsync(SubgraphRequest request) {
-    return sendTyped(TypedCall.of(request), callbackExecutor);
+    return sendTyped(TypedCall.of(request), callbacks);
   }
 
   public ScanVerticesResponse scanVertices(ScanVerticesRequest request) {
@@ -156,7 +156,7 @@ public final class RaftGraphClient implements AutoCloseable {
   }
 
   public CompletableFuture<ScanVerticesResponse> scanVerticesAsync(ScanVerticesRequest request) {
-    return sendTyped(TypedCall.of(request), callbackExecutor);
+    return sendTyped(TypedCall.of(request), callbacks);
   }
 
   /**
@@ -169,20 +169,14 @@ public final class RaftGraphClient implements AutoCloseable {
     return awaitResult(
         () -> {
           CompletableFuture<MultiReadResponse> response =
-              MultiReads.sendReads(
-                  request,
-                  call -> {
-                    CompletableFuture<Runnable> completion = new CompletableFuture<>();
-                    completions.add(completion);
-                    return sendTyped(call, completion::complete);
-                  });
+              MultiReads.sendReads(request, call -> sendDeferred(call, completions));
           completions.forEach(completion -> completion.join().run());
           return response;
         });
   }
 
   public CompletableFuture<MultiReadResponse> multiReadAsync(MultiReadRequest request) {
-    return MultiReads.sendReads(request, call -> sendTyped(call, callbackExecutor));
+    return MultiReads.sendReads(request, call -> sendTyped(call, callbacks));
   }
 
   public StatusResponse getStatus() {
@@ -201,8 +195,7 @@ public final class RaftGraphClient implements AutoCloseable {
   public void sendEncoded(
       CallType type, long vertexHash, WireWriter request, ResponseHandler handler) {
     if (type != CallType.WRITE) {
-      dispatcher.submitCall(
-          new PendingCall(type, vertexHash, request.toByteArray(), timeoutMs, handler));
+      submitEncoded(new PendingCall(type, vertexHash, request.toByteArray(), timeoutMs, handler));
       return;
     }
     WriteRequest identity;
@@ -213,12 +206,18 @@ public final class RaftGraphClient implements AutoCloseable {
           Errors.createDetail(ErrorCode.INVALID_ARGUMENT, "invalid request: " + e.getMessage()));
       return;
     }
-    byte[] encoded = EncodedWrites.appendIdentity(request, addIdentity(identity));
+    WriteRequest sentIdentity = addIdentity(identity);
+    byte[] encoded = EncodedWrites.appendIdentity(request.array(), request.size(), sentIdentity);
     PendingCall call = new PendingCall(type, vertexHash, encoded, timeoutMs, handler);
-    if (isResent(identity)) {
-      call.markResent();
+    markWrite(call, identity, sentIdentity, timeMs -> {});
+    submitEncoded(call);
+  }
+
+  private void submitEncoded(PendingCall call) {
+    ErrorDetail refusal = dispatcher.submitCall(call);
+    if (refusal != null) {
+      call.handler.onError(refusal);
     }
-    dispatcher.submitCall(call);
   }
 
   /** Calls any unary RPC with the client's timeout. See {@link #callAsync}. */
@@ -294,7 +293,7 @@ public final class RaftGraphClient implements AutoCloseable {
   /** Lets the node refuse a command that the network delivers after its {@code timeout}. */
   private Channel attachDeadline(Channel channel, Duration timeout) {
     Metadata headers = new Metadata();
-    long timeMs = clock.getClusterTimeMs();
+    long timeMs = tracker.getClusterTimeMs();
     if (timeMs > 0) {
       headers.put(DeadlineHeader.KEY, DeadlineHeader.formatTime(timeMs, timeout.toMillis()));
     }
@@ -368,18 +367,37 @@ public final class RaftGraphClient implements AutoCloseable {
   }
 
   private <R> R sendBlocking(TypedCall<R> call) {
-    // The calling thread runs the completion, so that the I/O thread does not parse the response.
-    CompletableFuture<Runnable> completion = new CompletableFuture<>();
+    List<CompletableFuture<Runnable>> completions = new ArrayList<>(1);
     return awaitResult(
         () -> {
-          CompletableFuture<R> result = sendTyped(call, completion::complete);
-          completion.join().run();
+          CompletableFuture<R> result = sendDeferred(call, completions);
+          completions.forEach(completion -> completion.join().run());
           return result;
         });
   }
 
-  private <R> CompletableFuture<R> sendTyped(TypedCall<R> call, Executor executor) {
-    CompletableFuture<R> result = new CompletableFuture<>();
+  /**
+   * Unless {@code call} is refused at once, adds the task that completes its future to {@code
+   * completions}. The calling thread runs it, so that the I/O thread does not parse the response.
+   */
+  private <R> CompletableFuture<R> sendDeferred(
+      TypedCall<R> call, List<CompletableFuture<Runnable>> completions) {
+    CompletableFuture<Runnable> completion = new CompletableFuture<>();
+    CompletableFuture<R> result =
+        sendTyped(call, CallbackQueue.createUnbounded(completion::complete));
+    if (!result.isDone()) {
+      completions.add(completion);
+    }
+    return result;
+  }
+
+  /** Returns a future that has already failed if {@code original} is refused at once. */
+  private <R> CompletableFuture<R> sendTyped(TypedCall<R> original, CallbackQueue queue) {
+    TypedCall<R> call =
+        original.request() instanceof WriteRequest write
+            ? original.withRequest(addIdentity(write))
+            : original;
+    FutureHandler<R> handler = new FutureHandler<>(call, queue);
     byte[] vertex = call.vertex().toByteArray();
     PendingCall pendingCall =
         new PendingCall(
@@ -387,18 +405,19 @@ public final class RaftGraphClient implements AutoCloseable {
             ShardRouting.hashVertex(vertex, 0, vertex.length),
             call.request().toByteArray(),
             call.timeoutMs() == 0 ? timeoutMs : Integer.toUnsignedLong(call.timeoutMs()),
-            call.createHandler(result, executor, clock));
+            handler);
     pendingCall.isFollowerRead = call.consistency() == Consistency.FOLLOWER;
-    if (call.isResent()) {
-      pendingCall.markResent();
+    if (original.request() instanceof WriteRequest write) {
+      markWrite(pendingCall, write, (WriteRequest) call.request(), handler::setFirstAttemptTime);
     }
-    ErrorDetail textError = RequestText.findError(call.request(), pendingCall.request);
-    if (textError == null) {
-      dispatcher.submitCall(pendingCall);
-    } else {
-      pendingCall.handler.onError(textError);
+    ErrorDetail refusal = RequestText.findError(call.request(), pendingCall.request);
+    if (refusal == null) {
+      refusal = dispatcher.submitCall(pendingCall);
     }
-    return result;
+    if (refusal != null) {
+      handler.failFuture(refusal);
+    }
+    return handler.future;
   }
 
   private WriteRequest addIdentity(WriteRequest request) {
@@ -408,18 +427,19 @@ public final class RaftGraphClient implements AutoCloseable {
       builder.setRequestIdIsUnique(true);
     }
     if (request.getFirstAttemptTimeMs() == 0) {
-      builder.setFirstAttemptTimeMs(clock.getClusterTimeMs());
+      builder.setFirstAttemptTimeMs(tracker.getClusterTimeMs());
     }
     return builder.build();
   }
 
-  private TypedCall<WriteResponse> createWriteCall(WriteRequest request) {
-    return TypedCall.of(addIdentity(request), isResent(request));
-  }
-
-  /** True for {@link IncompleteWriteException#getRetryRequest}. */
-  private static boolean isResent(WriteRequest request) {
-    return !request.getRequestId().isEmpty() && request.getFirstAttemptTimeMs() != 0;
+  /** Tells {@code call} whether it is new or an {@link IncompleteWriteException}'s retry. */
+  private static void markWrite(
+      PendingCall call, WriteRequest original, WriteRequest sent, LongConsumer timeListener) {
+    if (original.getFirstAttemptTimeMs() == 0) {
+      call.markNewWrite(sent.getFirstAttemptTimeMs(), timeListener);
+    } else if (!original.getRequestId().isEmpty()) {
+      call.markResent();
+    }
   }
 
   private String createRequestId() {

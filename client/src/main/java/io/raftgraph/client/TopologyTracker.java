@@ -36,9 +36,10 @@ final class TopologyTracker {
 
   private static final long RECONNECT_INTERVAL_MS = 100;
 
+  private static final long UNKNOWN_OFFSET = Long.MIN_VALUE;
+
   private final EventLoop loop;
   private final ChannelPool channels;
-  private final ClusterClock clock;
   private final List<String> seedAddresses;
   private final long timeoutMs;
 
@@ -46,26 +47,37 @@ final class TopologyTracker {
   private final Set<String> isolatedAddresses = new LinkedHashSet<>();
 
   private volatile Topology topology = new Topology(RoutingResponse.getDefaultInstance());
+
+  /** The last reported {@code cluster_time_ms} minus the monotonic time of its receipt. */
+  private volatile long clusterTimeOffsetMs = UNKNOWN_OFFSET;
+
   private long updateTimeMs;
   private long nextReconnectMs = Long.MIN_VALUE;
   private @Nullable ErrorDetail searchError;
   private CompletableFuture<String> search = CompletableFuture.completedFuture("");
 
   TopologyTracker(
-      EventLoop loop,
-      ChannelPool channels,
-      ClusterClock clock,
-      List<String> seedAddresses,
-      long timeoutMs) {
+      EventLoop loop, ChannelPool channels, List<String> seedAddresses, long timeoutMs) {
     this.loop = loop;
     this.channels = channels;
-    this.clock = clock;
     this.seedAddresses = seedAddresses;
     this.timeoutMs = timeoutMs;
   }
 
   Topology getTopology() {
     return topology;
+  }
+
+  /** Returns the last reported time plus the time since, or 0 if there is none. Thread-safe. */
+  long getClusterTimeMs() {
+    long offsetMs = clusterTimeOffsetMs;
+    return offsetMs == UNKNOWN_OFFSET ? 0 : MonotonicClock.getTimeMs() + offsetMs;
+  }
+
+  void recordClusterTime(long clusterTimeMs, long nowMs) {
+    if (clusterTimeMs != 0) {
+      clusterTimeOffsetMs = clusterTimeMs - nowMs;
+    }
   }
 
   /** Returns why the last search failed, or null if a node has sent its table since. */
@@ -107,7 +119,7 @@ final class TopologyTracker {
    * and its backoff grows to two minutes.
    */
   void reconnectFailedChannels() {
-    long nowMs = ClusterClock.getMonotonicMs();
+    long nowMs = MonotonicClock.getTimeMs();
     if (nowMs < nextReconnectMs) {
       return;
     }
@@ -158,14 +170,14 @@ final class TopologyTracker {
       throw new RaftGraphException(ErrorCode.UNAVAILABLE, address + " has an outdated cluster map");
     }
     searchError = null;
-    long nowMs = ClusterClock.getMonotonicMs();
+    long nowMs = MonotonicClock.getTimeMs();
     if (Long.compareUnsigned(routing.getRoutingVersion(), topology.routing().getRoutingVersion())
             >= 0
         || nowMs - updateTimeMs > VERSION_VALIDITY_MS) {
       topology = new Topology(keepKnownLeaders(routing));
       updateTimeMs = nowMs;
-      clock.observeTime(routing.getClusterTimeMs());
     }
+    recordClusterTime(routing.getClusterTimeMs(), nowMs);
   }
 
   /**

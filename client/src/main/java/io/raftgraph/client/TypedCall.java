@@ -1,12 +1,8 @@
 package io.raftgraph.client;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
-import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.Consistency;
-import io.raftgraph.protocol.v1.ErrorCode;
-import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.FindPathsRequest;
 import io.raftgraph.protocol.v1.FindPathsResponse;
 import io.raftgraph.protocol.v1.GetRequest;
@@ -20,19 +16,12 @@ import io.raftgraph.protocol.v1.TraverseResponse;
 import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.protocol.v1.WriteRequest;
 import io.raftgraph.protocol.v1.WriteResponse;
-import java.io.UncheckedIOException;
-import java.util.Arrays;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A request message with what is needed to route it and to parse its response.
  *
  * @param vertex the vertex whose shard should receive the request
  * @param timeoutMs 0 selects the client's timeout
- * @param isResent whether an earlier call may have sent this write
  */
 record TypedCall<R>(
     CallType type,
@@ -40,20 +29,9 @@ record TypedCall<R>(
     VertexId vertex,
     int timeoutMs,
     Consistency consistency,
-    Parser<R> parser,
-    boolean isResent) {
+    Parser<R> parser) {
 
-  private TypedCall(
-      CallType type,
-      MessageLite request,
-      VertexId vertex,
-      int timeoutMs,
-      Consistency consistency,
-      Parser<R> parser) {
-    this(type, request, vertex, timeoutMs, consistency, parser, false);
-  }
-
-  static TypedCall<WriteResponse> of(WriteRequest request, boolean isResent) {
+  static TypedCall<WriteResponse> of(WriteRequest request) {
     VertexId vertex =
         request.getMutationsCount() == 0
             ? VertexId.getDefaultInstance()
@@ -64,8 +42,7 @@ record TypedCall<R>(
         vertex,
         request.getTimeoutMs(),
         Consistency.LEADER,
-        WriteResponse.parser(),
-        isResent);
+        WriteResponse.parser());
   }
 
   static TypedCall<GetResponse> of(GetRequest request) {
@@ -123,55 +100,7 @@ record TypedCall<R>(
         ScanVerticesResponse.parser());
   }
 
-  /** Returns a handler that completes {@code future} on {@code executor}. */
-  ResponseHandler createHandler(
-      CompletableFuture<R> future, Executor executor, ClusterClock clock) {
-    // A retry request without a time would count as a new write, however late it is sent.
-    LongSupplier startTimeMs =
-        request instanceof WriteRequest write && write.getFirstAttemptTimeMs() == 0
-            ? clock.captureTime()
-            : null;
-    return new ResponseHandler() {
-      @Override
-      public void onResponse(byte[] bytes, int offset, int length) {
-        byte[] response = Arrays.copyOfRange(bytes, offset, offset + length);
-        runCompletion(() -> parseResponse(response, future));
-      }
-
-      @Override
-      public void onError(ErrorDetail error) {
-        runCompletion(() -> future.completeExceptionally(createException(error, startTimeMs)));
-      }
-
-      private void runCompletion(Runnable completion) {
-        try {
-          executor.execute(completion);
-        } catch (RuntimeException rejection) {
-          future.completeExceptionally(rejection);
-        }
-      }
-    };
-  }
-
-  private void parseResponse(byte[] response, CompletableFuture<R> future) {
-    try {
-      future.complete(parser.parseFrom(response));
-    } catch (InvalidProtocolBufferException failure) {
-      future.completeExceptionally(new UncheckedIOException(failure));
-    }
-  }
-
-  private RaftGraphException createException(
-      ErrorDetail error, @Nullable LongSupplier startTimeMs) {
-    boolean incomplete =
-        error.getCode() == ErrorCode.OUTCOME_UNKNOWN
-            || error.getCode() == ErrorCode.PARTIALLY_APPLIED;
-    return incomplete && request instanceof WriteRequest write
-        ? new IncompleteWriteException(
-            error,
-            startTimeMs == null
-                ? write
-                : write.toBuilder().setFirstAttemptTimeMs(startTimeMs.getAsLong()).build())
-        : new RaftGraphException(error);
+  TypedCall<R> withRequest(MessageLite newRequest) {
+    return new TypedCall<>(type, newRequest, vertex, timeoutMs, consistency, parser);
   }
 }

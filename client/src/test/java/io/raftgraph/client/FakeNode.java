@@ -174,7 +174,9 @@ final class FakeNode implements ServerInterceptor {
         return;
       }
       BatchResponse.Builder response =
-          BatchResponse.newBuilder().setRoutingVersion(routing.get().getRoutingVersion());
+          BatchResponse.newBuilder()
+              .setRoutingVersion(routing.get().getRoutingVersion())
+              .setClusterTimeMs(routing.get().getClusterTimeMs());
       for (BatchCall call : batch.getCallsList()) {
         BatchResult.Builder result = responder.apply(call);
         if (result != null) {

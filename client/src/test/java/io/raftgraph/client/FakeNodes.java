@@ -71,6 +71,10 @@ final class FakeNodes implements AutoCloseable {
                 .build());
   }
 
+  void setClusterTime(long timeMs) {
+    routing.updateAndGet(current -> current.toBuilder().setClusterTimeMs(timeMs).build());
+  }
+
   RaftGraphClient connectClient(UnaryOperator<ClientBuilder> configuration) {
     List<String> addresses =
         routing.get().getClusterMap().getNodesList().stream()

@@ -22,7 +22,7 @@ class RetryQueueTest {
   private final EmbeddedChannel channel = new EmbeddedChannel();
   private final List<PendingCall> resumedCalls = new ArrayList<>();
   private final List<PendingCall> expiredCalls = new ArrayList<>();
-  private long nowMs = ClusterClock.getMonotonicMs();
+  private long nowMs = MonotonicClock.getTimeMs();
   private final RetryQueue queue =
       new RetryQueue(
           channel.eventLoop(),

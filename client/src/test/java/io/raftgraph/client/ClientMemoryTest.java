@@ -1,0 +1,94 @@
+package io.raftgraph.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.raftgraph.protocol.v1.BatchResult;
+import io.raftgraph.protocol.v1.GetRequest;
+import io.raftgraph.protocol.v1.GetResponse;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** The client's callback executor runs nothing until a test drains it. */
+@Timeout(60)
+class ClientMemoryTest {
+  private static final int MAX_IN_FLIGHT_BYTES = 10_000;
+  private static final GetRequest GET =
+      GetRequest.newBuilder().setVertex(FakeNodes.findVertexInShard(0)).build();
+
+  private final BlockingQueue<Runnable> callbacks = new LinkedBlockingQueue<>();
+  private final Semaphore queuedCallbacks = new Semaphore(0);
+
+  @AutoClose private FakeNodes nodes;
+  private RaftGraphClient client;
+
+  @BeforeEach
+  void connectClient() throws IOException {
+    nodes = new FakeNodes();
+    client =
+        nodes.connectClient(
+            builder ->
+                builder
+                    .setMaxInFlightBytes(MAX_IN_FLIGHT_BYTES)
+                    .setCallbackExecutor(
+                        callback -> {
+                          callbacks.add(callback);
+                          queuedCallbacks.release();
+                        }));
+  }
+
+  @Test
+  void waitingResultsMakeNewRequestsFailAtOnce() throws InterruptedException {
+    int refusalCount = 0;
+    for (int index = 0; index < 200; index++) {
+      if (client.getAsync(GET).isCompletedExceptionally()) {
+        refusalCount++;
+      } else {
+        queuedCallbacks.acquire();
+      }
+    }
+
+    assertThat(callbacks)
+        .hasSize(200 - refusalCount)
+        .hasSizeBetween(1, MAX_IN_FLIGHT_BYTES / PendingCall.OVERHEAD_BYTES);
+    assertThatThrownBy(() -> client.get(GET))
+        .hasMessageStartingWith("OVERLOADED")
+        .hasMessageContaining("maxInFlightBytes");
+    callbacks.forEach(Runnable::run);
+    assertThat(client.get(GET).getVersion()).isPositive();
+  }
+
+  @Test
+  void responsesOfAdmittedReadsAreBounded() throws InterruptedException {
+    GetResponse.Builder large =
+        GetResponse.newBuilder().addProperties(Elements.createProperty("text", "x".repeat(6000)));
+    nodes.scriptResults(BatchResult.newBuilder().setGet(large));
+    List<CompletableFuture<GetResponse>> futures = new ArrayList<>();
+
+    // On the I/O thread, so that all are admitted before the first response.
+    CompletableFuture.runAsync(
+            () -> {
+              while (futures.size() < 10) {
+                futures.add(client.getAsync(GET));
+              }
+            },
+            client.getExecutor())
+        .join();
+    queuedCallbacks.acquire(10);
+    callbacks.forEach(Runnable::run);
+
+    assertThat(futures)
+        .filteredOn(CompletableFuture::isCompletedExceptionally)
+        .hasSize(8)
+        .allSatisfy(future -> assertThatThrownBy(future::join).hasMessageContaining("OVERLOADED"));
+  }
+}
