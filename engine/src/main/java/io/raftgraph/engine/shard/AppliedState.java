@@ -210,6 +210,7 @@ public final class AppliedState implements AutoCloseable {
 
   private void publishIndex() {
     sharedIndex = index;
+    state.getGraph().getEdgeMoves().setLogIndex(index);
   }
 
   /** Applies the next committed entries. */
