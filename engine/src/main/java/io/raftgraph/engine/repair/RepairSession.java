@@ -144,9 +144,13 @@ final class RepairSession {
             });
   }
 
-  /** A query for an index beyond every log replaces this node's pins, and pins nothing. */
   private void abandonSnapshot(Exception cause) {
     backoff.recordFailure(replica, cause, sources.getReceivedBytes());
+    releaseSourcePins();
+  }
+
+  /** A query for an index beyond every log replaces this node's pins, and pins nothing. */
+  private void releaseSourcePins() {
     if (!replica.isClosed()) {
       ManifestQuery.start(Receiver.of(replica), peers, Long.MAX_VALUE, _ -> {});
     }
@@ -230,6 +234,10 @@ final class RepairSession {
       loop.getMeterRegistry().counter("raftgraph.repairs").increment();
       backoff.clearFailure(replica);
       target.installRepairedPrefix();
+      if (hasInstalledSnapshot) {
+        // A source that sent only chunks would take the copy for unfinished, and delay erasures.
+        releaseSourcePins();
+      }
     }
     replica.getLog().setCopying(false);
     target.setProgress(null);

@@ -48,6 +48,12 @@ final class TransferPins {
 
   /** {@code chunkOffset} is the requested offset in the snapshot at {@code firstIndex}, or 0. */
   void pinLog(int nodeId, long firstIndex, long chunkOffset, long nowNs) {
+    if (firstIndex == Long.MAX_VALUE) {
+      // No later request could exceed this index, and so count as progress.
+      logPinsByNode.remove(nodeId);
+      progressByNode.remove(nodeId);
+      return;
+    }
     logPinsByNode.put(nodeId, new LogPin(firstIndex, nowNs + DURATION_NS));
     progressByNode.merge(
         nodeId,
