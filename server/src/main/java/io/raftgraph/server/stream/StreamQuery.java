@@ -66,6 +66,9 @@ final class StreamQuery {
       case "after_sequence" -> request.setAfterSequence(parseInteger(name, values));
       case "follow" ->
           request.setFollow(parseChoice(name, getSingleValue(name, values), List.of(true, false)));
+      case "explicit_release" ->
+          request.setExplicitRelease(
+              parseChoice(name, getSingleValue(name, values), List.of(true, false)));
       case "operations" ->
           splitValues(values)
               .forEach(
@@ -80,7 +83,7 @@ final class StreamQuery {
           throw createError(
               "unknown query parameter"
                   + (PRINTABLE_NAME.matcher(name).matches() ? " " + name : "")
-                  + "; expected from, from_time_ms, token, after_sequence, follow, operations, labels, label, group or epoch");
+                  + "; expected from, from_time_ms, token, after_sequence, follow, explicit_release, operations, labels, label, group or epoch");
     }
   }
 
