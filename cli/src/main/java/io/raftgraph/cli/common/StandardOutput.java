@@ -6,7 +6,6 @@ import io.raftgraph.graph.memory.CLibrary;
 import java.io.FileDescriptor;
 import java.io.FileInputStream;
 import java.io.FileNotFoundException;
-import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.RandomAccessFile;
@@ -51,7 +50,7 @@ public final class StandardOutput extends PrintWriter implements DurableOutput {
 
   private StandardOutput(AtomicLong writtenBytes, AtomicBoolean hasUnfinishedWrite) {
     super(
-        new FileOutputStream(FileDescriptor.out) {
+        new BlockingOutputStream(FileDescriptor.out) {
           @Override
           public void write(byte[] bytes, int offset, int length) throws IOException {
             hasUnfinishedWrite.set(true);
@@ -64,6 +63,16 @@ public final class StandardOutput extends PrintWriter implements DurableOutput {
         UTF_8);
     this.writtenBytes = writtenBytes;
     this.hasUnfinishedWrite = hasUnfinishedWrite;
+  }
+
+  /** Returns whether the output is a pipe or a socket, whose reader can lose what it has read. */
+  public boolean hasReader() throws IOException {
+    int fileType = readFileType();
+    return fileType == PIPE_TYPE || fileType == SOCKET_TYPE;
+  }
+
+  private static int readFileType() throws IOException {
+    return Files.exists(PATH) ? (int) Files.getAttribute(PATH, "unix:mode") & FILE_TYPE_MASK : 0;
   }
 
   /** Ends the partial last line that a full disk or a crash has left in a regular file. */
@@ -94,12 +103,12 @@ public final class StandardOutput extends PrintWriter implements DurableOutput {
 
   private void syncBytes(long byteCount) {
     try {
-      int mode = Files.exists(PATH) ? (int) Files.getAttribute(PATH, "unix:mode") : 0;
-      if ((mode & FILE_TYPE_MASK) == REGULAR_FILE_TYPE) {
+      int fileType = readFileType();
+      if (fileType == REGULAR_FILE_TYPE) {
         FileDescriptor.out.sync();
-      } else if ((mode & FILE_TYPE_MASK) == PIPE_TYPE) {
+      } else if (fileType == PIPE_TYPE) {
         waitUntilRead(byteCount);
-      } else if ((mode & FILE_TYPE_MASK) == SOCKET_TYPE) {
+      } else if (fileType == SOCKET_TYPE) {
         waitUntilSent(byteCount);
       }
     } catch (IOException e) {

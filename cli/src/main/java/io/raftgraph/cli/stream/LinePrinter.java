@@ -1,9 +1,5 @@
 package io.raftgraph.cli.stream;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import io.raftgraph.cli.common.CommandException;
-import io.raftgraph.cli.common.DurableOutput;
 import io.raftgraph.client.stream.ChangeEvent;
 import io.raftgraph.client.stream.ChangeHandler;
 import io.raftgraph.protocol.v1.SnapshotRow;
@@ -11,7 +7,6 @@ import io.raftgraph.protocol.v1.StreamBatch;
 import io.raftgraph.server.stream.StreamLineWriter;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -22,11 +17,11 @@ import java.util.concurrent.ConcurrentHashMap;
 final class LinePrinter implements ChangeHandler {
   private final ByteArrayOutputStream buffer = new ByteArrayOutputStream();
   private final StreamLineWriter lines = new StreamLineWriter(buffer);
-  private final PrintWriter output;
+  private final LineOutput output;
   private final boolean printsHeartbeats;
   private final Map<Integer, String> printedTokens;
 
-  LinePrinter(PrintWriter output, boolean printsHeartbeats, Map<Integer, String> startTokens)
+  LinePrinter(LineOutput output, boolean printsHeartbeats, Map<Integer, String> startTokens)
       throws IOException {
     this.output = output;
     this.printsHeartbeats = printsHeartbeats;
@@ -40,9 +35,7 @@ final class LinePrinter implements ChangeHandler {
 
   @Override
   public CompletableFuture<?> flushOutput() {
-    return output instanceof DurableOutput durableOutput
-        ? durableOutput.syncOutput()
-        : CompletableFuture.completedFuture(null);
+    return output.syncOutput();
   }
 
   @Override
@@ -71,17 +64,14 @@ final class LinePrinter implements ChangeHandler {
   }
 
   @Override
-  public void onToken(int shard, String token) throws IOException {
+  public void onToken(int shard, String token) throws IOException, InterruptedException {
     lines.flush();
     if (printsHeartbeats && buffer.size() == 0) {
       lines.writeMarker(shard, token, StreamBatch.Type.HEARTBEAT);
       lines.flush();
     }
-    output.write(buffer.toString(UTF_8));
+    output.writeLines(buffer.toByteArray());
     buffer.reset();
-    if (output.checkError()) {
-      throw new CommandException("cannot write to standard output");
-    }
     printedTokens.put(shard, token);
   }
 }

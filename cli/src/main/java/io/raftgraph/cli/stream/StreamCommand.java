@@ -16,10 +16,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -56,8 +58,28 @@ public final class StreamCommand implements Callable<Integer> {
   @Option(
       names = "--resume-file",
       paramLabel = "FILE",
-      description = "Resume from this file if it exists, and keep it current.")
-  @Nullable Path tokenFile;
+      description =
+          "Resume from this file if it exists, and keep it current. It belongs to one filter and one process at a time.")
+  @Nullable Path resumePath;
+
+  @Option(
+      names = "--update-filter",
+      description =
+          "Continue from the tokens of a --resume-file that has other --operations or --labels.")
+  boolean updatesFilter;
+
+  @Option(
+      names = "--exec",
+      paramLabel = "COMMAND",
+      description =
+          "Instead of printing, run this shell command for each batch of lines, which it reads from its standard input. Exit code 0 acknowledges the batch; any other ends the stream.")
+  @Nullable String command;
+
+  @Option(
+      names = "--acknowledge-on-read",
+      description =
+          "Allow --resume-file or --group with a pipe or socket as the output. Lines that its reader takes and does not handle are skipped.")
+  boolean acknowledgesOnRead;
 
   @Option(
       names = "--group",
@@ -99,32 +121,55 @@ public final class StreamCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     checkOptions();
-    Map<Integer, String> tokens = tokenFile != null ? TokenFile.loadTokens(tokenFile) : Map.of();
+    try (ResumeFile resumeFile =
+            resumePath == null ? null : ResumeFile.open(resumePath, createFilter());
+        LineOutput lines = openOutput()) {
+      streamChanges(resumeFile, lines);
+    }
+    return 0;
+  }
+
+  private void streamChanges(@Nullable ResumeFile resumeFile, LineOutput lines)
+      throws IOException, InterruptedException {
+    Map<Integer, String> tokens =
+        resumeFile != null ? resumeFile.loadTokens(updatesFilter) : Map.of();
     if (token != null) {
       shards = List.of(shards.isEmpty() ? ResumeToken.decode(token).shard() : shards.getFirst());
       tokens = Map.of(shards.getFirst(), token);
     }
     try (RaftGraphClient client = connection.connect()) {
       ConsumerBuilder builder = createBuilder(client).setTokens(tokens);
-      if (tokenFile != null) {
+      if (resumeFile != null) {
         // Before anything is printed: a second run from latest would skip the changes of a shard
         // without a token.
         tokens = builder.resolveStartTokens();
-        TokenFile.saveTokens(tokenFile, tokens);
+        resumeFile.saveTokens(tokens);
       }
-      if (output.getWriter() instanceof StandardOutput standardOutput) {
-        standardOutput.endPartialLine();
-      }
-      LinePrinter printer = new LinePrinter(output.getWriter(), printsHeartbeats, tokens);
+      LinePrinter printer = new LinePrinter(lines, printsHeartbeats, tokens);
       try (ChangeConsumer consumer = builder.setTokens(tokens).start(printer)) {
-        runConsumer(consumer, printer);
+        runConsumer(consumer, printer, lines, resumeFile);
       }
     }
-    return 0;
   }
 
-  private void checkOptions() {
-    long tokenSourceCount = Stream.of(token, tokenFile, group).filter(Objects::nonNull).count();
+  private ResumeFile.Filter createFilter() {
+    return new ResumeFile.Filter(
+        Stream.of(operations).map(Enum::name).collect(Collectors.toCollection(TreeSet::new)),
+        new TreeSet<>(List.of(labels)));
+  }
+
+  private LineOutput openOutput() throws IOException {
+    if (command != null) {
+      return new CommandOutput(command);
+    }
+    if (output.getWriter() instanceof StandardOutput standardOutput) {
+      standardOutput.endPartialLine();
+    }
+    return LineOutput.wrapWriter(output.getWriter());
+  }
+
+  private void checkOptions() throws IOException {
+    long tokenSourceCount = Stream.of(token, resumePath, group).filter(Objects::nonNull).count();
     if (tokenSourceCount > 1) {
       throw output.createUsageError(
           "only one of --resume-token, --resume-file and --group may be set");
@@ -139,6 +184,21 @@ public final class StreamCommand implements Callable<Integer> {
     }
     if (group != null && (group.isEmpty() || !shards.isEmpty())) {
       throw output.createUsageError("--group needs a name, and cannot be combined with --shard");
+    }
+    if (updatesFilter && resumePath == null) {
+      throw output.createUsageError("--update-filter requires --resume-file");
+    }
+    if (command != null && (command.isBlank() || acknowledgesOnRead)) {
+      throw output.createUsageError(
+          "--exec needs a command, and cannot be combined with --acknowledge-on-read");
+    }
+    if ((resumePath != null || group != null)
+        && command == null
+        && !acknowledgesOnRead
+        && output.getWriter() instanceof StandardOutput standardOutput
+        && standardOutput.hasReader()) {
+      throw output.createUsageError(
+          "standard output is a pipe or socket, so --resume-file or --group would skip the lines that its reader takes and does not handle; use --exec COMMAND, redirect to a file, or accept that with --acknowledge-on-read");
     }
   }
 
@@ -159,7 +219,11 @@ public final class StreamCommand implements Callable<Integer> {
   }
 
   /** On SIGINT or SIGTERM, the JVM waits until the last tokens are acknowledged or saved. */
-  private void runConsumer(ChangeConsumer consumer, LinePrinter printer)
+  private void runConsumer(
+      ChangeConsumer consumer,
+      LinePrinter printer,
+      LineOutput lines,
+      @Nullable ResumeFile resumeFile)
       throws IOException, InterruptedException {
     CountDownLatch stopped = new CountDownLatch(1);
     CompletableFuture<Boolean> saved = new CompletableFuture<>();
@@ -172,24 +236,28 @@ public final class StreamCommand implements Callable<Integer> {
                   saved
                       .completeOnTimeout(false, SHUTDOWN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
                       .join();
+                  lines.close();
                 }));
     try {
       boolean hasStopped;
       do {
         hasStopped = stopped.await(SAVE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
-        saveTokens(printer);
+        if (resumeFile != null) {
+          saveTokens(printer, resumeFile);
+        }
       } while (!hasStopped);
+      if (command != null) {
+        printer.flushOutput().join();
+      }
     } finally {
       saved.complete(true);
     }
     consumer.awaitCompletion();
   }
 
-  private void saveTokens(LinePrinter printer) throws IOException {
-    if (tokenFile != null) {
-      Map<Integer, String> tokens = Map.copyOf(printer.getPrintedTokens());
-      printer.flushOutput().join();
-      TokenFile.saveTokens(tokenFile, tokens);
-    }
+  private static void saveTokens(LinePrinter printer, ResumeFile resumeFile) throws IOException {
+    Map<Integer, String> tokens = Map.copyOf(printer.getPrintedTokens());
+    printer.flushOutput().join();
+    resumeFile.saveTokens(tokens);
   }
 }

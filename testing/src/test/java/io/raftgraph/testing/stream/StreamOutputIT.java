@@ -8,7 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raftgraph.cli.Main;
 import io.raftgraph.cli.common.DurableOutput;
-import io.raftgraph.testing.ExpectedFailure;
+import io.raftgraph.client.Elements;
+import io.raftgraph.client.Mutations;
 import io.raftgraph.testing.process.TestCluster;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -18,8 +19,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -77,7 +80,7 @@ class StreamOutputIT {
     String label = "pipe-" + tokenStore + readsPipe;
     List<String> keys = writeVertices(cluster, label, 0, 40);
     List<String> options = createOptions(tokenStore, label, "--from=earliest");
-    Process process = startProcess(options, ProcessBuilder.Redirect.PIPE);
+    Process process = startProcess(options, ProcessBuilder.Redirect.PIPE, "--acknowledge-on-read");
     try {
       waitUntilAsserted(() -> assertThat(process.getInputStream().available()).isPositive());
       if (readsPipe) {
@@ -138,20 +141,119 @@ class StreamOutputIT {
     assertThat(readKeys(options)).isEmpty();
   }
 
-  @Test
-  @ExpectedFailure("lines that the reader of a pipe took but lost in a crash are not repeated")
-  void linesThatACrashedReaderHadBufferedArePrintedAgain()
+  @ParameterizedTest
+  @ValueSource(strings = {"file", "group"})
+  void pipeIsRefusedBecauseItsReaderCanLoseLines(String tokenStore)
       throws IOException, InterruptedException {
-    List<String> keys = writeVertices(cluster, "buffered", 0, 40);
-    List<String> options = createOptions("file", "buffered", "--from=earliest");
+    String label = "buffered-" + tokenStore;
+    List<String> keys = writeVertices(cluster, label, 0, 40);
+    List<String> options = createOptions(tokenStore, label, "--from=earliest");
     Process process = startProcess(options, ProcessBuilder.Redirect.PIPE);
 
     // The reader fills its buffer, and ends before it has handled a line.
     process.getInputStream().readAllBytes();
     process.getInputStream().close();
-    process.waitFor();
 
+    assertThat(process.waitFor()).isEqualTo(2);
     assertThat(readKeys(options)).containsExactlyInAnyOrderElementsOf(keys);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"file", "group"})
+  void onlyExitCodeZeroAcknowledgesABatch(String tokenStore) throws IOException {
+    String label = "exec-" + tokenStore;
+    List<String> keys = writeVertices(cluster, label, 0, 40);
+    List<String> options = createOptions(tokenStore, label, "--from=earliest");
+    Path file = directory.resolve("handled.jsonl");
+
+    assertThat(runUntilEnd(options, "--exec=cat >/dev/null; exit 3"))
+        .contains("the command of --exec exited with code 3");
+    assertThat(runUntilEnd(options, "--exec=sleep 0.2; cat >>" + file)).isEmpty();
+
+    assertThat(extractValues(parseLines(Files.readString(file)), "/vertex/key"))
+        .containsExactlyInAnyOrderElementsOf(keys);
+    assertThat(readKeys(options)).isEmpty();
+  }
+
+  @Test
+  void commandReceivesALargeBacklogInOrderAndInSeveralBatches() throws IOException {
+    for (int index = 0; index < 60; index++) {
+      cluster
+          .getClient()
+          .write(
+              Mutations.putVertex(
+                  Elements.createVertexId("backlog", "one"),
+                  Map.of("index", index, "padding", index + "x".repeat(50_000))));
+    }
+    Path file = directory.resolve("handled.jsonl");
+    Path runFile = directory.resolve("runs.txt");
+    List<String> options =
+        createOptions("file", "backlog", "--from=earliest").stream()
+            .filter(option -> !option.startsWith("--resume-file"))
+            .toList();
+
+    assertThat(runUntilEnd(options, "--exec=sleep 0.2; cat >>" + file + "; echo >>" + runFile))
+        .isEmpty();
+
+    assertThat(extractValues(parseLines(Files.readString(file)), "/after/index"))
+        .isEqualTo(IntStream.range(0, 60).mapToObj(Integer::toString).toList());
+    assertThat(Files.readAllLines(runFile)).hasSizeBetween(3, 10);
+  }
+
+  @Test
+  void resumeFileRefusesAnotherFilterUntilItIsUpdated() {
+    List<String> options = createOptions("file", "filter-a", "--from=latest");
+    assertThat(runUntilEnd(options, "--labels=filter-b")).isEmpty();
+    List<String> keys = writeVertices(cluster, "filter-b", 0, 40);
+
+    assertThat(runUntilEnd(options)).contains("--labels filter-a,filter-b, but", "--update-filter");
+    assertThat(runUntilEnd(options, "--labels=filter-b", "--operations=DELETE_VERTEX"))
+        .contains("--operations DELETE_VERTEX");
+
+    assertThat(readKeys(createOptions("file", "filter-b,filter-a", "--from=latest")))
+        .containsExactlyInAnyOrderElementsOf(keys);
+    assertThat(runUntilEnd(options, "--update-filter")).isEmpty();
+    assertThat(runUntilEnd(options)).isEmpty();
+  }
+
+  @Test
+  void resumeFileRefusesASecondProcessUnderAnyPath() throws IOException, InterruptedException {
+    List<String> options = createOptions("file", "owner", "--from=latest");
+    Path link = Files.createSymbolicLink(directory.resolve("link.json"), Path.of("tokens.json"));
+    List<String> linkOptions = new ArrayList<>(options);
+    linkOptions.set(options.size() - 1, "--resume-file=" + link);
+    Process owner =
+        startProcess(
+            options, ProcessBuilder.Redirect.DISCARD, "--exec=while sleep 0.1; do :; done");
+    try {
+      waitUntilAsserted(() -> assertThat(owner.descendants()).isNotEmpty());
+
+      assertThat(runUntilEnd(linkOptions)).contains("another process is using");
+
+      List<ProcessHandle> shells = owner.children().toList();
+      owner.destroy();
+      owner.waitFor();
+      waitUntilAsserted(() -> assertThat(shells).noneMatch(ProcessHandle::isAlive));
+    } finally {
+      owner.descendants().forEach(ProcessHandle::destroyForcibly);
+      owner.destroyForcibly();
+    }
+    assertThat(runUntilEnd(linkOptions)).isEmpty();
+  }
+
+  /** Returns the error output, which is empty exactly if the command succeeded. */
+  private static String runUntilEnd(List<String> options, String... moreOptions) {
+    List<String> arguments = new ArrayList<>(options);
+    arguments.addAll(List.of(moreOptions));
+    arguments.add("--no-follow");
+    StringWriter errorOutput = new StringWriter();
+    int exitCode =
+        Main.execute(
+            new PrintWriter(Writer.nullWriter()),
+            new PrintWriter(errorOutput),
+            arguments.toArray(String[]::new));
+    assertThat(exitCode).isEqualTo(errorOutput.toString().isEmpty() ? 0 : 1);
+    return errorOutput.toString();
   }
 
   private List<String> createOptions(String tokenStore, String label, String start) {
@@ -165,7 +267,8 @@ class StreamOutputIT {
             : "--resume-file=" + directory.resolve("tokens.json"));
   }
 
-  private static Process startProcess(List<String> options, ProcessBuilder.Redirect output)
+  private static Process startProcess(
+      List<String> options, ProcessBuilder.Redirect output, String... moreOptions)
       throws IOException {
     List<String> command =
         new ArrayList<>(
@@ -175,6 +278,7 @@ class StreamOutputIT {
                 System.getProperty("java.class.path"),
                 Main.class.getName()));
     command.addAll(options);
+    command.addAll(List.of(moreOptions));
     command.add("--no-follow");
     return new ProcessBuilder(command)
         .redirectOutput(output)

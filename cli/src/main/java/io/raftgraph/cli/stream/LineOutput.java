@@ -1,0 +1,36 @@
+package io.raftgraph.cli.stream;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.raftgraph.cli.common.CommandException;
+import io.raftgraph.cli.common.DurableOutput;
+import java.io.PrintWriter;
+import java.util.concurrent.CompletableFuture;
+
+/** Receives the lines of {@code raftgraph stream}. A token is saved only after its sync. */
+interface LineOutput extends DurableOutput, AutoCloseable {
+  /** Takes zero or more whole lines, and throws {@link CommandException} after any failure. */
+  void writeLines(byte[] lines) throws InterruptedException;
+
+  @Override
+  default void close() {}
+
+  static LineOutput wrapWriter(PrintWriter writer) {
+    return new LineOutput() {
+      @Override
+      public void writeLines(byte[] lines) {
+        writer.write(new String(lines, UTF_8));
+        if (writer.checkError()) {
+          throw new CommandException("cannot write to standard output");
+        }
+      }
+
+      @Override
+      public CompletableFuture<?> syncOutput() {
+        return writer instanceof DurableOutput durableOutput
+            ? durableOutput.syncOutput()
+            : CompletableFuture.completedFuture(null);
+      }
+    };
+  }
+}
