@@ -16,6 +16,7 @@ from raftgraph._errors import IncompleteWriteError, RaftGraphError
 from raftgraph._hedging import Hedger
 from raftgraph._retries import RetryQueue, RetryState
 from raftgraph._routing import Router
+from raftgraph._schema_changes import apply_schema
 from raftgraph._tasks import TaskSet
 
 _MultiReadResponse = _schema.get_message_class("MultiReadResponse")
@@ -79,6 +80,10 @@ class Dispatcher:
             retries = RetryState(is_resent=True)
             retries.record_failure(error)
             raise _create_incomplete_error(retries.get_final_error(), request) from None
+        if method_name == "SchemaService/ApplySchema":
+            return await apply_schema(
+                request, self.timeout_s, lambda call: self._send_unary(method_name, call)
+            )
         if kind is None:
             return await self._send_unary(method_name, request)
         if kind == "write":

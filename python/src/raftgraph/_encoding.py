@@ -100,6 +100,13 @@ def _create_encoder(field: Any) -> Encoder:
         return _encode_properties
     if _schema.is_map(field):
         encode_key, encode_value = map(_create_encoder, field.message_type.fields)
+        if value_type := field.message_type.fields_by_name["value"].message_type:
+            # Protobuf accepts a dict for any message but the value of a map.
+            value_class = message_factory.GetMessageClass(value_type)
+            return lambda items: {
+                key: value_class(**fields)
+                for key, fields in _encode_items(items, encode_key, encode_value)
+            }
         return lambda items: dict(_encode_items(items, encode_key, encode_value))
     encode = _create_element_encoder(field)
     return (lambda values: _encode_list(values, encode)) if _schema.is_repeated(field) else encode

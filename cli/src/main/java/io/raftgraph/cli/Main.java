@@ -25,6 +25,7 @@ import io.raftgraph.cli.request.ScanCommand;
 import io.raftgraph.cli.request.SubgraphCommand;
 import io.raftgraph.cli.request.TraverseCommand;
 import io.raftgraph.cli.request.WriteCommand;
+import io.raftgraph.cli.schema.SchemaCommand;
 import io.raftgraph.cli.stream.GroupCommand;
 import io.raftgraph.cli.stream.StreamCommand;
 import io.raftgraph.client.Elements;
@@ -78,6 +79,7 @@ public final class Main {
           MultiReadCommand.class,
           StreamCommand.class,
           GroupCommand.class,
+          SchemaCommand.class,
           ImportCommand.class,
           ExportCommand.class,
           CallCommand.class,

@@ -10,6 +10,8 @@ import io.raftgraph.protocol.DeadlineHeader;
 import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.ShardRouting;
+import io.raftgraph.protocol.v1.ApplySchemaRequest;
+import io.raftgraph.protocol.v1.ApplySchemaResponse;
 import io.raftgraph.protocol.v1.ClusterServiceGrpc;
 import io.raftgraph.protocol.v1.Consistency;
 import io.raftgraph.protocol.v1.ErrorCode;
@@ -18,11 +20,15 @@ import io.raftgraph.protocol.v1.FindPathsRequest;
 import io.raftgraph.protocol.v1.FindPathsResponse;
 import io.raftgraph.protocol.v1.GetRequest;
 import io.raftgraph.protocol.v1.GetResponse;
+import io.raftgraph.protocol.v1.GetSchemaRequest;
+import io.raftgraph.protocol.v1.GetSchemaResponse;
 import io.raftgraph.protocol.v1.MultiReadRequest;
 import io.raftgraph.protocol.v1.MultiReadResponse;
 import io.raftgraph.protocol.v1.Mutation;
 import io.raftgraph.protocol.v1.ScanVerticesRequest;
 import io.raftgraph.protocol.v1.ScanVerticesResponse;
+import io.raftgraph.protocol.v1.Schema;
+import io.raftgraph.protocol.v1.SchemaServiceGrpc;
 import io.raftgraph.protocol.v1.StatusRequest;
 import io.raftgraph.protocol.v1.StatusResponse;
 import io.raftgraph.protocol.v1.SubgraphRequest;
@@ -183,6 +189,25 @@ public final class RaftGraphClient implements AutoCloseable {
     return call(
         ClusterServiceGrpc.getStatusMethod().toBuilder().setSafe(true).build(),
         StatusRequest.getDefaultInstance());
+  }
+
+  public GetSchemaResponse getSchema() {
+    return call(
+        SchemaServiceGrpc.getGetSchemaMethod().toBuilder().setSafe(true).build(),
+        GetSchemaRequest.getDefaultInstance());
+  }
+
+  public ApplySchemaResponse applySchema(Schema schema) {
+    return applySchema(ApplySchemaRequest.newBuilder().setSchema(schema).build());
+  }
+
+  /**
+   * Replaces the schema, and returns once every shard enforces it. The cluster first validates the
+   * stored data, which may take longer than the client's timeout.
+   */
+  public ApplySchemaResponse applySchema(ApplySchemaRequest request) {
+    return SchemaChanges.applySchema(
+        request, timeoutMs, next -> call(SchemaServiceGrpc.getApplySchemaMethod(), next));
   }
 
   /**

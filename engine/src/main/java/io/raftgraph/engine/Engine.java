@@ -25,6 +25,7 @@ import io.raftgraph.engine.runtime.Node;
 import io.raftgraph.engine.runtime.NodeConfig;
 import io.raftgraph.engine.runtime.Platform;
 import io.raftgraph.engine.runtime.Setting;
+import io.raftgraph.engine.schema.Schemas;
 import io.raftgraph.engine.shard.NodeReplicas;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.shard.ShardSettings;
@@ -54,6 +55,7 @@ public final class Engine implements AutoCloseable {
               Queries.SETTINGS,
               Writes.SETTINGS,
               EdgeExpiry.SETTINGS,
+              Schemas.SETTINGS,
               MembershipService.SETTINGS,
               StreamSettings.SETTINGS,
               RepairSettings.SETTINGS,
@@ -99,6 +101,7 @@ public final class Engine implements AutoCloseable {
     Function<EngineLoop, ClusterCapacity> getCapacity =
         loop -> retentionByLoop.get(loop.getIndex()).getCapacity();
     Queries.install(node, replicas);
+    Schemas schemas = new Schemas(node, controlPlane.getStore(node.getControlLoop()), scheduler);
     MemoryLimit memoryLimit = new MemoryLimit(node);
     for (EngineLoop loop : node.getLoops()) {
       Replicas loopReplicas = replicas.get(loop);
@@ -109,6 +112,7 @@ public final class Engine implements AutoCloseable {
       LeaderOverride.install(loop, loopReplicas, controlPlane);
       RestoreStates.install(loop);
       ImportBatches.install(loop);
+      schemas.install(loop, loopReplicas, mirrors);
       Verification.install(loop, loopReplicas, mirrors, deletions);
       MembershipService.install(loop, loopReplicas, controlPlane, getCapacity.apply(loop));
     }

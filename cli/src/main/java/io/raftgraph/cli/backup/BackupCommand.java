@@ -3,6 +3,7 @@ package io.raftgraph.cli.backup;
 import io.raftgraph.cli.common.ClientOptions;
 import io.raftgraph.cli.common.OutputOptions;
 import io.raftgraph.cli.common.ParallelTasks;
+import io.raftgraph.cli.schema.SchemaFile;
 import io.raftgraph.client.RaftGraphClient;
 import io.raftgraph.protocol.v1.ListEdgeTtlsRequest;
 import io.raftgraph.protocol.v1.MaintenanceServiceGrpc;
@@ -77,6 +78,7 @@ public final class BackupCommand implements Callable<Integer> {
             startTime,
             historyId,
             ttlMsByLabel,
+            SchemaFile.toJson(client.getSchema().getSchema()),
             List.copyOf(filesByShard.values()));
     directory.writeManifest(manifest);
     return manifest;

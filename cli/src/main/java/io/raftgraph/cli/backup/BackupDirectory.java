@@ -110,7 +110,7 @@ record BackupDirectory(Path path) {
     verifyChecksum(path.resolve(MANIFEST), new String(Files.readAllBytes(checksumFile), UTF_8));
     JsonNode json = MAPPER.readTree(path.resolve(MANIFEST).toFile());
     int version = json.path("format_version").asInt();
-    if (version != Manifest.FORMAT_VERSION) {
+    if (version < 1 || version > Manifest.FORMAT_VERSION) {
       throw new CommandException("backup format version " + version + " needs a later release");
     }
     return MAPPER.treeToValue(json, Manifest.class);

@@ -1,17 +1,23 @@
 package io.raftgraph.cli.backup;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.raftgraph.cli.common.ClientOptions;
 import io.raftgraph.cli.common.CommandException;
 import io.raftgraph.cli.common.OutputOptions;
 import io.raftgraph.cli.common.ParallelTasks;
+import io.raftgraph.cli.schema.SchemaCommand;
+import io.raftgraph.cli.schema.SchemaFile;
 import io.raftgraph.client.RaftGraphClient;
 import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.v1.ApplySchemaRequest;
 import io.raftgraph.protocol.v1.EdgeTtl;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.GetRestoreStateRequest;
 import io.raftgraph.protocol.v1.MaintenanceServiceGrpc;
 import io.raftgraph.protocol.v1.RestoreState;
+import io.raftgraph.protocol.v1.Schema;
 import io.raftgraph.protocol.v1.ShardStatus;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -65,9 +71,14 @@ public final class RestoreCommand implements Callable<Integer> {
                 .build();
         client.call(MaintenanceServiceGrpc.getSetRestoreStateMethod(), started);
         writeBackup(client, directory, manifest, started);
+        boolean hasSchema = restoreSchema(client, manifest, started.getEpoch());
         client.call(
             MaintenanceServiceGrpc.getSetRestoreStateMethod(),
             readOwnState(client, started.getEpoch()).toBuilder().setComplete(true).build());
+        if (!hasSchema) {
+          throw new CommandException(
+              "all data is restored, but not the schema; correct the elements above, and apply the \"schema\" of manifest.json");
+        }
       }
     } catch (RaftGraphException e) {
       // A batch spans shards, and the later run may have fenced only some of them.
@@ -131,6 +142,33 @@ public final class RestoreCommand implements Callable<Integer> {
                       .setConfirmDeletes(true)
                       .build());
             });
+  }
+
+  /**
+   * Follows the rows, so that they are all restored even if one predates a change of the schema.
+   * Returns false if they violate it.
+   */
+  private boolean restoreSchema(RaftGraphClient client, Manifest manifest, long epoch)
+      throws IOException {
+    JsonNode json = manifest.schema();
+    Schema schema =
+        json == null || json.isNull() ? Schema.getDefaultInstance() : SchemaFile.fromJson(json);
+    if (schema.equals(Schema.getDefaultInstance())) {
+      return true;
+    }
+    readOwnState(client, epoch);
+    try {
+      SchemaCommand.sendSchema(
+          client,
+          ApplySchemaRequest.newBuilder().setSchema(schema).build(),
+          output.getErrorWriter());
+      return true;
+    } catch (RaftGraphException e) {
+      if (e.getDetail().getSchemaViolationsCount() == 0) {
+        throw e;
+      }
+      return false;
+    }
   }
 
   private void checkTarget(RaftGraphClient client, Manifest manifest, boolean isSameBackup) {

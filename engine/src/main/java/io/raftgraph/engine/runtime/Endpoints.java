@@ -3,6 +3,7 @@ package io.raftgraph.engine.runtime;
 import com.google.protobuf.MessageLite;
 import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.v1.ApplySchemaRequest;
 import io.raftgraph.protocol.v1.CreateCredentialRequest;
 import io.raftgraph.protocol.v1.DeleteGroupRequest;
 import io.raftgraph.protocol.v1.EdgeTtl;
@@ -17,8 +18,10 @@ import io.raftgraph.protocol.v1.UpdateRetentionRequest;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** One loop's handlers of unary client requests, by the class of the request message. */
@@ -43,6 +46,7 @@ public final class Endpoints {
   /** The requests whose late copy can undo a later request, since they carry no precondition. */
   private static final Set<Class<?>> UNCONDITIONAL_COMMANDS =
       Set.of(
+          ApplySchemaRequest.class,
           CreateCredentialRequest.class,
           DeleteGroupRequest.class,
           EdgeTtl.class,
@@ -82,6 +86,11 @@ public final class Endpoints {
         (bytes, offset, length, decoder, context) ->
             handler.accept(
                 requestType.cast(decoder.decodeRequest(bytes, offset, length)), context));
+  }
+
+  /** Replaces the registered handler of {@code requestType} by the result of {@code wrapper}. */
+  public void wrapHandler(Class<?> requestType, UnaryOperator<EncodedHandler> wrapper) {
+    handlers.put(requestType, wrapper.apply(Objects.requireNonNull(handlers.get(requestType))));
   }
 
   /** Handles {@code request} on the loop's thread. {@link EngineLoop#runCycle} must follow. */

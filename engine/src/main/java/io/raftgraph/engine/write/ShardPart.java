@@ -74,7 +74,7 @@ final class ShardPart extends ShardCall {
     if (rejection != null) {
       // A rejection is the logged outcome, so it also holds for any unanswered attempt.
       int index = operation.getRequestIndex(this, results.rejectedIndex());
-      error = rejection.createError("mutations[" + index + "]");
+      error = rejection.createError("mutations[" + index + "]", results.rejectionDetail());
     }
     operation.onPartCompleted();
   }

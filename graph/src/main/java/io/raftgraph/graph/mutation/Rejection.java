@@ -35,7 +35,7 @@ public enum Rejection {
   DELETION_IN_PROGRESS(
       6,
       ErrorCode.UNAVAILABLE,
-      "a delete_vertex of a named vertex, or a repair of its edges, is in progress; retry later"),
+      "a delete_vertex of a named vertex, or a change to a schema that the write violates, is in progress; retry later"),
   ELEMENT_MISSING(
       7, ErrorCode.CONDITION_FAILED, "if_exists is set, and the element does not exist"),
   FILTER_MISMATCH(8, ErrorCode.CONDITION_FAILED, "the element's properties do not match if_match"),
@@ -44,19 +44,32 @@ public enum Rejection {
       ErrorCode.LIMIT_EXCEEDED,
       "the stored properties and edge lists that the request reads in one shard exceed "
           + Limits.MAX_READ_BYTES_PER_SHARD
-          + " bytes; split the request");
+          + " bytes; split the request"),
+  /** Its description is logged with each rejection. */
+  SCHEMA_VIOLATION(20, ErrorCode.INVALID_ARGUMENT, "");
 
   /** Ends the evaluation of a request. */
   public static final class RejectedException extends RuntimeException {
     private final Rejection rejection;
+    private final String detail;
 
     public RejectedException(Rejection rejection) {
+      this(rejection, "");
+    }
+
+    /** {@code detail} follows the description, and must contain no key or property value. */
+    public RejectedException(Rejection rejection, String detail) {
       super(rejection.name(), null, false, false);
       this.rejection = rejection;
+      this.detail = detail;
     }
 
     public Rejection getRejection() {
       return rejection;
+    }
+
+    public String getDetail() {
+      return detail;
     }
   }
 
@@ -80,6 +93,10 @@ public enum Rejection {
   }
 
   public ErrorDetail createError(String location) {
-    return Errors.createDetail(errorCode, location + ": " + description);
+    return createError(location, "");
+  }
+
+  public ErrorDetail createError(String location, String detail) {
+    return Errors.createDetail(errorCode, location + ": " + description + detail);
   }
 }

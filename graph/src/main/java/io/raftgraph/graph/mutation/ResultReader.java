@@ -11,6 +11,7 @@ public final class ResultReader {
   private final WireReader input;
   private final @Nullable Rejection rejection;
   private final int rejectedIndex;
+  private final String rejectionDetail;
   private int outcomeNumber;
   private long version;
 
@@ -20,6 +21,7 @@ public final class ResultReader {
     int code = input.readByte();
     rejection = code == ResultWriter.APPLIED ? null : Rejection.fromCode(code);
     rejectedIndex = rejection == null ? 0 : input.readVarint32();
+    rejectionDetail = rejection != null && input.hasRemaining() ? input.readString() : "";
   }
 
   public static boolean isRejection(Slice results) {
@@ -34,6 +36,10 @@ public final class ResultReader {
   /** Returns the index of the rejected mutation among those of the shard. */
   public int rejectedIndex() {
     return rejectedIndex;
+  }
+
+  public String rejectionDetail() {
+    return rejectionDetail;
   }
 
   public boolean next() {

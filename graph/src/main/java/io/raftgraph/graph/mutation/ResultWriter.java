@@ -8,7 +8,7 @@ import io.raftgraph.protocol.wire.WireWriter;
  * Encodes the results of one shard's part of a request. Reusable.
  *
  * <pre>
- * results = 0:u8 result* | rejectionCode:u8 mutationIndex:varint
+ * results = 0:u8 result* | rejectionCode:u8 mutationIndex:varint detail:string?
  * result  = varint(zigzag(version - previous version) &lt;&lt; 2 | outcome - 1)
  * </pre>
  *
@@ -33,8 +33,11 @@ public final class ResultWriter {
   }
 
   /** Replaces all results with {@code rejection} of the mutation at {@code mutationIndex}. */
-  public void setRejection(Rejection rejection, int mutationIndex) {
+  public void setRejection(Rejection rejection, int mutationIndex, String detail) {
     output.clear().writeByte(rejection.code).writeVarint(mutationIndex);
+    if (!detail.isEmpty()) {
+      output.writeString(detail);
+    }
   }
 
   public byte[] toByteArray() {

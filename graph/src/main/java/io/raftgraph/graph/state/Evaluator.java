@@ -10,6 +10,8 @@ import io.raftgraph.graph.mutation.ResultWriter;
 import io.raftgraph.graph.outcome.RequestIdentity;
 import io.raftgraph.graph.outcome.RequestKey;
 import io.raftgraph.graph.outcome.RequestOutcome;
+import io.raftgraph.graph.schema.SchemaEnforcer;
+import io.raftgraph.graph.schema.ShardSchema;
 import io.raftgraph.graph.store.EdgeCursor;
 import io.raftgraph.graph.store.EdgeDirection;
 import io.raftgraph.graph.store.Slice;
@@ -46,6 +48,7 @@ public final class Evaluator {
   private final EntryWriter entry = new EntryWriter();
   private final ResultWriter results = new ResultWriter();
   private final MutationView mutation = new MutationView();
+  private final SchemaEnforcer schema = new SchemaEnforcer();
   private final LinkedHashMap<RequestKey, RequestOutcome> pendingOutcomes = new LinkedHashMap<>();
   private final Map<String, SystemValueUpdate> pendingSystemValues = new HashMap<>();
   private final OverrideState overrides;
@@ -80,7 +83,11 @@ public final class Evaluator {
     graph = new PendingGraph(state.getGraph(), entry, changes, overrides.getVersionOffset());
     mirrors = new MirrorEvaluator(state, this, entry, graph);
     deletions = new DeletionEvaluator(state, this, graph);
-    mutations = new MutationEvaluator(state, entry, graph, deletions, results, overrides);
+    mutations = new MutationEvaluator(state, entry, graph, deletions, results, overrides, schema);
+    SystemValue storedSchema = state.getSystemValue(ShardSchema.KEY);
+    if (storedSchema != null) {
+      schema.setRules(ShardSchema.decode(storedSchema.bytes()));
+    }
   }
 
   public OverrideState getOverrideState() {
@@ -134,7 +141,8 @@ public final class Evaluator {
    * Evaluates the remaining mutations of {@code input} atomically and logs the outcome, also if it
    * is a rejection. The request must have no outcome yet. An exception leaves no effect.
    *
-   * @return null if a vertex is being deleted; nothing is logged, and the request may be retried
+   * @return null if the request must wait for a deletion or a schema change; nothing is logged, and
+   *     the request may be retried
    */
   public @Nullable RequestOutcome evaluate(RequestIdentity identity, WireReader input) {
     openEntry();
@@ -160,12 +168,16 @@ public final class Evaluator {
       }
       deletions.startStaged(identity);
       overrides.logStagedPuts();
+      ShardSchema violatedRules = schema.findStagedRules();
+      if (violatedRules != null) {
+        setSchema(violatedRules);
+      }
     } catch (RejectedException e) {
       rollBack(startSize, startSequence);
       if (e.getRejection() == Rejection.DELETION_IN_PROGRESS) {
         return null;
       }
-      results.setRejection(e.getRejection(), mutationIndex);
+      results.setRejection(e.getRejection(), mutationIndex, e.getDetail());
     } catch (RuntimeException e) {
       rollBack(startSize, startSequence);
       throw e;
@@ -342,6 +354,17 @@ public final class Evaluator {
     entry.endRecord();
   }
 
+  /** Returns the schema rules after all pending entries. */
+  public ShardSchema getSchema() {
+    return schema.getRules();
+  }
+
+  /** Logs {@code rules}, under which all later mutations are evaluated. */
+  public void setSchema(ShardSchema rules) {
+    setSystemValue(ShardSchema.KEY, rules.encode());
+    schema.setRules(rules);
+  }
+
   /** Returns the value of {@code key} after all pending entries. */
   public @Nullable SystemValue getSystemValue(String key) {
     SystemValueUpdate pending = pendingSystemValues.get(key);
@@ -424,6 +447,7 @@ public final class Evaluator {
     entry.rollBack(entrySize, sequence);
     changes.rollBack(sequence);
     deletions.discardStaged();
+    schema.discardStagedRules();
     overrides.discardStagedPuts();
   }
 

@@ -7,6 +7,7 @@ import io.raftgraph.graph.mutation.PropertyMerger;
 import io.raftgraph.graph.mutation.Rejection;
 import io.raftgraph.graph.mutation.Rejection.RejectedException;
 import io.raftgraph.graph.mutation.ResultWriter;
+import io.raftgraph.graph.schema.SchemaEnforcer;
 import io.raftgraph.graph.state.PendingGraph.Element;
 import io.raftgraph.graph.store.EdgeDirection;
 import io.raftgraph.graph.store.Slice;
@@ -27,6 +28,7 @@ final class MutationEvaluator {
   private final DeletionEvaluator deletions;
   private final ResultWriter results;
   private final OverrideState overrides;
+  private final SchemaEnforcer schema;
   private final PropertyMerger merger = new PropertyMerger();
   private final ChangeView edgeChange = new ChangeView();
   private @Nullable CompiledFilter lastFilter;
@@ -37,7 +39,9 @@ final class MutationEvaluator {
       PendingGraph graph,
       DeletionEvaluator deletions,
       ResultWriter results,
-      OverrideState overrides) {
+      OverrideState overrides,
+      SchemaEnforcer schema) {
+    this.schema = schema;
     this.state = state;
     this.entry = entry;
     this.graph = graph;
@@ -52,6 +56,7 @@ final class MutationEvaluator {
    * @throws RejectedException if the caller must roll back the request
    */
   void evaluate(MutationView mutation) {
+    schema.checkNames(mutation);
     switch (mutation.kind) {
       case PUT_VERTEX -> putVertex(mutation);
       case PUT_EDGE -> putEdge(mutation);
@@ -95,7 +100,8 @@ final class MutationEvaluator {
   private void putVertex(MutationView put) {
     deletions.checkNotBeingDeleted(put.vertex);
     Element vertex = checkCondition(put, graph.findVertex(put.vertex));
-    Slice after = merger.applyPut(vertex == null ? null : vertex.properties, put);
+    Slice after =
+        schema.checkPut(put, merger.applyPut(vertex == null ? null : vertex.properties, put));
     if (vertex != null && after.equals(vertex.properties)) {
       results.addResult(Outcome.UNCHANGED, vertex.version);
       return;
@@ -124,7 +130,7 @@ final class MutationEvaluator {
 
   private void putEdge(MutationView put) {
     Element edge = checkCondition(put, findEdge(put));
-    Slice after = merger.applyPut(edge == null ? null : edge.properties, put);
+    Slice after = schema.checkPut(put, merger.applyPut(edge == null ? null : edge.properties, put));
     if (edge == null) {
       graph.ensureOwner(put.vertex);
       long timestampMs = put.hasTimestamp ? put.timestampMs : entry.loggedTimeMs();

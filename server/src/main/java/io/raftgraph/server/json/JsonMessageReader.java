@@ -114,6 +114,8 @@ final class JsonMessageReader {
   private void readField(Field field) throws IOException {
     if (field.isPropertyList()) {
       readProperties(field);
+    } else if (field.isObjectMap) {
+      readMap(field);
     } else if (field.isRepeated) {
       readArray(field);
     } else {
@@ -151,6 +153,19 @@ final class JsonMessageReader {
       }
     }
     output.truncate(fieldStart);
+  }
+
+  private void readMap(Field field) throws IOException {
+    requireToken(JsonToken.START_OBJECT, "an object");
+    Field[] entryFields = field.getLayout().fields;
+    while (parser.nextToken() != JsonToken.END_OBJECT) {
+      int start = output.beginDelimitedField(field.number);
+      output.writeDelimitedTag(entryFields[0].number).writeString(readText());
+      if (parser.nextToken() != JsonToken.VALUE_NULL) {
+        readTaggedValue(entryFields[1]);
+      }
+      output.endDelimited(start);
+    }
   }
 
   private void readProperties(Field field) throws IOException {

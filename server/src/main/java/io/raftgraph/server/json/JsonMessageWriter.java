@@ -122,6 +122,10 @@ public final class JsonMessageWriter {
   private void writeRepeated(Field field, FieldSelection selection, int start, int end)
       throws IOException {
     seekTo(start);
+    if (field.isObjectMap) {
+      writeMap(field, end);
+      return;
+    }
     if (field.isPropertyList()) {
       generator.writeStartObject();
       while (findNextTag(field, end) != 0) {
@@ -144,6 +148,20 @@ public final class JsonMessageWriter {
       }
     }
     generator.writeEndArray();
+  }
+
+  /** Generated code writes the key and then the value of each entry, also default ones. */
+  private void writeMap(Field field, int end) throws IOException {
+    generator.writeStartObject();
+    while (findNextTag(field, end) != 0) {
+      int entryEnd = readEnd();
+      input.readVarint32();
+      generator.writeFieldName(input.readString());
+      input.readVarint32();
+      writeValue(field.getLayout().fields[1], FieldSelection.ALL);
+      seekTo(entryEnd);
+    }
+    generator.writeEndObject();
   }
 
   /** Protobuf merges the occurrences of a singular message field, as if they were concatenated. */

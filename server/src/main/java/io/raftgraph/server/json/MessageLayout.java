@@ -44,6 +44,11 @@ final class MessageLayout {
     final boolean isPacked;
     final boolean hasPresence;
 
+    /**
+     * Whether JSON has an object for this map. A status has its counters as an array of entries.
+     */
+    final boolean isObjectMap;
+
     /** Whether JSON has the default value for the absent field. */
     final boolean printsDefault;
 
@@ -59,6 +64,7 @@ final class MessageLayout {
       isRepeated = descriptor.isRepeated();
       isPacked = descriptor.isPacked();
       hasPresence = descriptor.hasPresence();
+      isObjectMap = descriptor.isMapField() && !descriptor.getName().equals("counters");
       // Most fields of an error apply to a single code.
       printsDefault =
           !hasPresence && !descriptor.getContainingType().equals(ErrorDetail.getDescriptor());

@@ -6,6 +6,8 @@ import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.RequestContext;
+import io.raftgraph.protocol.v1.ApplySchemaRequest;
+import io.raftgraph.protocol.v1.ApplySchemaResponse;
 import io.raftgraph.protocol.v1.EdgeTtl;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.FindPathsRequest;
@@ -131,6 +133,7 @@ final class ClientConnection implements RequestContext {
     Parser<? extends Message> parser =
         switch (request) {
           case WriteRequest _ -> WriteResponse.parser();
+          case ApplySchemaRequest _ -> ApplySchemaResponse.parser();
           case GetRequest _ -> GetResponse.parser();
           case TraverseRequest _ -> TraverseResponse.parser();
           case FindPathsRequest _ -> FindPathsResponse.parser();
@@ -168,7 +171,9 @@ final class ClientConnection implements RequestContext {
   private void deliverCancellation() {
     if (hasArrived
         && isAbandoned
-        && (request instanceof EdgeTtl || request instanceof UpdateRetentionRequest)) {
+        && (request instanceof EdgeTtl
+            || request instanceof ApplySchemaRequest
+            || request instanceof UpdateRetentionRequest)) {
       process.runOnNode(() -> isCancelled = true);
     }
   }

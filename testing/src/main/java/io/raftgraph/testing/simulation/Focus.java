@@ -5,7 +5,8 @@ import java.util.List;
 /** Selects the runs of each seed. */
 enum Focus {
   /**
-   * An ordinary run, and for every tenth seed an override, an idle, a minority and a barrier run.
+   * An ordinary run, and for every tenth seed an override, an idle, a minority, a barrier and a
+   * schema run.
    */
   MIXED,
   OVERRIDES,
@@ -20,7 +21,9 @@ enum Focus {
   /** A run with many clients, in which most faults are {@link ShardPartitions}. */
   BARRIERS,
   /** An ordinary run in which about half of the faults change the membership. */
-  MEMBERSHIP;
+  MEMBERSHIP,
+  /** A run in which the schema changes all the time, while some writes violate it. */
+  SCHEMAS;
 
   private static final int SEEDS_PER_EXTRA_RUN = 10;
 
@@ -33,11 +36,13 @@ enum Focus {
           Simulation.runIdleSeed(seed, coverage);
           Simulation.runMinoritySeed(seed, coverage);
           Simulation.runBarrierSeed(seed, coverage);
+          SchemaSimulation.runSeed(seed, coverage);
         }
       }
       case TRAVERSALS -> Simulation.runSeed(seed, coverage, List.of(), 1);
       case MINORITY -> Simulation.runMinoritySeed(seed, coverage);
       case BARRIERS -> Simulation.runBarrierSeed(seed, coverage);
+      case SCHEMAS -> SchemaSimulation.runSeed(seed, coverage);
       case IDLE -> Simulation.runIdleSeed(seed, coverage);
       case OVERRIDES -> OverrideSimulation.runSeed(seed, coverage);
       case DISK_DAMAGE ->

@@ -268,7 +268,8 @@ class SecurityIT {
   void roleGrantsOnlyItsEndpoints(String role, String expectedEndpoints) throws IOException {
     assertThat(findAcceptingEndpoints(createToken(role + "-only", role), "PERMISSION_DENIED"))
         .containsExactlyInAnyOrder(
-            (expectedEndpoints + " batch get_routing status list_edge_ttls metrics reflection")
+            (expectedEndpoints
+                    + " batch get_routing status list_edge_ttls get_schema metrics reflection")
                 .split(" "));
   }
 

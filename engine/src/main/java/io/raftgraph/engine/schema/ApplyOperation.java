@@ -1,0 +1,186 @@
+package io.raftgraph.engine.schema;
+
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.RequestContext;
+import io.raftgraph.engine.shard.SystemValueCalls;
+import io.raftgraph.graph.mutation.FieldChecks;
+import io.raftgraph.graph.schema.CompiledSchema;
+import io.raftgraph.graph.schema.SchemaState;
+import io.raftgraph.protocol.Errors;
+import io.raftgraph.protocol.v1.ApplySchemaRequest;
+import io.raftgraph.protocol.v1.ApplySchemaResponse;
+import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.v1.ErrorDetail;
+import io.raftgraph.protocol.v1.SchemaViolation;
+import io.raftgraph.protocol.wire.WireWriter;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One {@link ApplySchemaRequest} on the node that received it. It stores one revision and then only
+ * waits: the {@link SchemaController} completes the change without it.
+ */
+final class ApplyOperation {
+  private static final Logger LOG = LoggerFactory.getLogger(ApplyOperation.class);
+  private static final long STORE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
+  private static final long MIN_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(5);
+  private static final long MAX_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /** With its message, the error must fit in a gRPC trailer. */
+  private static final int MAX_ERROR_BYTES = 3584;
+
+  private final EngineLoop loop;
+  private final ApplySchemaRequest request;
+  private final RequestContext context;
+  private final CompiledSchema schema;
+  private final long startNs;
+
+  /** The revision that proposed or accepted {@link #schema}. */
+  private long revision;
+
+  private boolean mayContinue;
+  private long pollIntervalNs = MIN_POLL_INTERVAL_NS;
+
+  ApplyOperation(EngineLoop loop, ApplySchemaRequest request, RequestContext context) {
+    if (!request.hasSchema()) {
+      throw FieldChecks.createInvalidError("schema", "is required; an empty one removes all rules");
+    }
+    this.loop = loop;
+    this.request = request;
+    this.context = context;
+    schema = new CompiledSchema(request.getSchema());
+    startNs = loop.getNowNs();
+  }
+
+  void start() {
+    if (request.hasPendingChange()) {
+      revision = request.getPendingChange();
+      mayContinue = true;
+      schedulePoll();
+    } else {
+      submitChange();
+    }
+  }
+
+  private void submitChange() {
+    SchemaProgress.read(loop, this::selectRevision, this::failRequest);
+  }
+
+  private void selectRevision(SchemaProgress progress) {
+    SchemaState state = progress.state();
+    boolean isAccepted = schema.equals(state.accepted());
+    if (context.isCancelled()) {
+      failRequest(Errors.createDetail(ErrorCode.UNAVAILABLE, "the request was cancelled"));
+    } else if (request.hasExpectedVersion()
+        && request.getExpectedVersion() != state.version()
+        && !isAccepted) {
+      context.fail(
+          ErrorCode.CONDITION_FAILED,
+          "expected_version is %s, but the schema has version %d; read it again"
+              .formatted(Long.toUnsignedString(request.getExpectedVersion()), state.version()));
+    } else if (schema.equals(state.candidate())) {
+      revision = state.revision();
+      mayContinue = true;
+      onProgress(progress);
+    } else if (request.getRescan() || !state.accepted().implies(schema)) {
+      storeState(progress, state.proposeSchema(schema, progress.epoch()));
+    } else if (isAccepted && state.candidate() == null && state.getEpoch() == progress.epoch()) {
+      revision = state.version();
+      onProgress(progress);
+    } else {
+      storeState(progress, state.acceptSchema(schema, progress.epoch()));
+    }
+  }
+
+  /** The condition keeps a delayed message from replacing a later change. */
+  private void storeState(SchemaProgress previous, SchemaState next) {
+    mayContinue = true;
+    revision = next.revision();
+    SystemValueCalls.compareAndSet(
+        loop,
+        loop.getTopology().getMetadataShard(),
+        SchemaCache.KEY,
+        previous.valueVersion(),
+        next.encode(new WireWriter()).toByteArray(),
+        loop.getNowNs() + STORE_TIMEOUT_NS,
+        () -> {
+          LOG.info(
+              "Submitted a schema: revision={}, principal='{}'", revision, context.getPrincipal());
+          schedulePoll();
+        },
+        error -> {
+          if (error.getCode() == ErrorCode.CONDITION_FAILED) {
+            submitChange();
+          } else {
+            failRequest(error);
+          }
+        });
+  }
+
+  private void schedulePoll() {
+    loop.schedule(
+        pollIntervalNs, () -> SchemaProgress.read(loop, this::onProgress, this::failRequest));
+    pollIntervalNs = Math.min(2 * pollIntervalNs, MAX_POLL_INTERVAL_NS);
+  }
+
+  private void onProgress(SchemaProgress progress) {
+    SchemaState state = progress.state();
+    boolean isAccepted = state.version() >= revision && schema.equals(state.accepted());
+    if (state.refusedRevision() == revision && revision != 0) {
+      context.fail(createRefusal(progress.violations()));
+    } else if (isAccepted && progress.isEnforced()) {
+      context.respond(ApplySchemaResponse.newBuilder().setVersion(state.version()).build());
+    } else if (!isAccepted && !schema.equals(state.candidate())) {
+      context.fail(ErrorCode.CONDITION_FAILED, "a concurrent apply has replaced this schema");
+    } else if (context.isCancelled()) {
+      context.fail(ErrorCode.OUTCOME_UNKNOWN, "the request was cancelled");
+    } else if (!progress.stalledShards().isEmpty()) {
+      context.fail(
+          ErrorCode.OUTCOME_UNKNOWN,
+          "the change waits for the shards %s and continues when they are available; repeat the call to wait for it, or apply the former schema to cancel it"
+              .formatted(progress.stalledShards().stream().boxed().toList()));
+    } else {
+      revision = isAccepted ? revision : state.revision();
+      continueWaiting();
+    }
+  }
+
+  private void continueWaiting() {
+    long waitNs = TimeUnit.MILLISECONDS.toNanos(Integer.toUnsignedLong(request.getWaitMs()));
+    if (request.hasWaitMs() && loop.getNowNs() - startNs >= waitNs) {
+      context.respond(ApplySchemaResponse.newBuilder().setPendingChange(revision).build());
+    } else {
+      schedulePoll();
+    }
+  }
+
+  private void failRequest(ErrorDetail cause) {
+    if (mayContinue) {
+      context.fail(
+          ErrorCode.OUTCOME_UNKNOWN,
+          "the change may continue; repeat the call to wait for it. %s: %s"
+              .formatted(cause.getCode(), cause.getMessage()));
+    } else {
+      context.fail(cause);
+    }
+  }
+
+  private static ErrorDetail createRefusal(List<SchemaViolation> violations) {
+    ErrorDetail.Builder error =
+        ErrorDetail.newBuilder()
+            .setCode(ErrorCode.CONDITION_FAILED)
+            .setMessage(
+                "the data violates the schema, so the former one stays in force: "
+                    + (violations.isEmpty()
+                        ? "repeat the call for examples"
+                        : violations.getFirst().getDescription()));
+    for (SchemaViolation violation : violations) {
+      if (error.addSchemaViolations(violation).build().getSerializedSize() > MAX_ERROR_BYTES) {
+        error.removeSchemaViolations(error.getSchemaViolationsCount() - 1);
+      }
+    }
+    return error.build();
+  }
+}

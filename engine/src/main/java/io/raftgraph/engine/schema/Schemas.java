@@ -1,0 +1,54 @@
+package io.raftgraph.engine.schema;
+
+import io.raftgraph.engine.background.BackgroundQueue;
+import io.raftgraph.engine.background.BackgroundScheduler;
+import io.raftgraph.engine.metadata.MetadataStore;
+import io.raftgraph.engine.mirror.Mirrors;
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.Node;
+import io.raftgraph.engine.runtime.Setting;
+import io.raftgraph.engine.shard.Replicas;
+import io.raftgraph.protocol.v1.ApplySchemaRequest;
+import io.raftgraph.protocol.v1.GetSchemaRequest;
+import java.util.List;
+
+/** Creates the services of this package on a node. */
+public final class Schemas {
+  private static final Setting<Long> SCAN_RATE =
+      Setting.ofSize(
+              "schema.scan.rate",
+              "64MiB",
+              "Per node and second: the stored data that a schema change validates. A row counts as 64 bytes plus its properties.")
+          .requirePositive();
+  public static final List<Setting<?>> SETTINGS = List.of(SCAN_RATE);
+
+  private final SchemaCache cache;
+  private final BackgroundQueue scanQueue;
+
+  /** {@code metadata} is the store of the control loop. */
+  public Schemas(Node node, MetadataStore metadata, BackgroundScheduler scheduler) {
+    cache = new SchemaCache(metadata);
+    scanQueue =
+        scheduler.createQueue(
+            BackgroundScheduler.Priority.MAINTENANCE, node.getConfig().settings().get(SCAN_RATE));
+  }
+
+  /** Must follow the installation of the query endpoints on {@code loop}. */
+  public void install(EngineLoop loop, Replicas replicas, Mirrors mirrors) {
+    cache.install(loop);
+    ShardSchemaHandler.install(replicas, cache, mirrors);
+    ValidationPage.install(replicas, scanQueue);
+    SchemaController.install(replicas);
+    StrictQueryGate.install(loop, cache);
+    loop.getEndpoints()
+        .register(
+            GetSchemaRequest.class,
+            (_, context) ->
+                SchemaProgress.read(
+                    loop, progress -> context.respond(progress.toResponse()), context::fail));
+    loop.getEndpoints()
+        .register(
+            ApplySchemaRequest.class,
+            (request, context) -> new ApplyOperation(loop, request, context).start());
+  }
+}

@@ -1,0 +1,29 @@
+import pytest
+
+from raftgraph import RaftGraphError, put_vertex
+
+VERTEX = ("typed_account", "a")
+SCHEMA = {"vertices": {"typed_account": {"properties": {"risk": "integer"}}}}
+
+
+def write_risk(client, risk):
+    client.write(mutations=[put_vertex(vertex=VERTEX, properties={"risk": risk})])
+
+
+def test_schema_is_refused_with_examples_and_then_enforced(client):
+    write_risk(client, "100")
+    with pytest.raises(RaftGraphError, match="CONDITION_FAILED") as refusal:
+        client.apply_schema(schema=SCHEMA)
+    [violation] = refusal.value.detail["schema_violations"]
+    assert violation["vertex"] == {"label": "typed_account", "key": "a"}
+
+    write_risk(client, 100)
+    version = client.apply_schema(schema=SCHEMA)["version"]
+
+    expected_schema = {"strict": False, "edges": {}, **SCHEMA}
+    assert client.get_schema() == {"schema": expected_schema, "version": version}
+    with pytest.raises(RaftGraphError, match="declared as integer, but the value is a string"):
+        write_risk(client, "100")
+
+    client.apply_schema(schema={})
+    write_risk(client, "100")
