@@ -1,5 +1,7 @@
 package io.raftgraph.cli.cluster;
 
+import io.grpc.health.v1.HealthCheckRequest;
+import io.grpc.health.v1.HealthGrpc;
 import io.raftgraph.client.ClientBuilder;
 import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.RaftGraphException;
@@ -53,8 +55,13 @@ public final class ClusterReadiness {
                 address, ClusterServiceGrpc.getStatusMethod(), StatusRequest.getDefaultInstance()));
   }
 
+  /** Needs no token, because an empty node may accept none. */
   static boolean isListening(ClientBuilder client, String address) {
-    return tryCall(() -> ClusterInitializer.describeNode(client, address)).isPresent();
+    return tryCall(
+            () ->
+                client.callNode(
+                    address, HealthGrpc.getCheckMethod(), HealthCheckRequest.getDefaultInstance()))
+        .isPresent();
   }
 
   static boolean isEngineStarted(ClientBuilder client, String address) {

@@ -137,7 +137,7 @@ final class ClusterStartCommand implements Runnable {
     if (!cluster.isClusterMapAvailable()) {
       if (cluster.getNodeIds().stream().allMatch(cluster::isRunning)) {
         throw new CommandException(
-            "all nodes run, but none is in a cluster, as after an interrupted creation; run 'raftgraph admin init', or stop them and delete "
+            "all nodes run, but none is in a cluster, as after an interrupted creation; run 'raftgraph admin init' (with tokens, after 'admin allow-init' for each node), or stop them and delete "
                 + cluster.getDirectory());
       }
       output

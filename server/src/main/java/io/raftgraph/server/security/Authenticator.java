@@ -92,6 +92,10 @@ public final class Authenticator {
         && isEnabled()
         && authorization != null
         && !(isNodeCall && isBootstrapAllowed.getAsBoolean())) {
+      if (isNodeCall && !seedAdminDigests.isEmpty()) {
+        // A seed has answered, so a retry would not help.
+        throw new RaftGraphException(Principal.UNAUTHENTICATED);
+      }
       throw new RaftGraphException(
           ErrorCode.UNAVAILABLE,
           "this node has not yet loaded the credentials of its cluster; retry. An empty node learns the admin tokens from its cluster.seeds. To create a cluster, run 'raftgraph admin allow-init' on each machine, and then 'raftgraph admin init'");

@@ -199,7 +199,16 @@ class MembershipIT {
       String address = cluster.launchSpareNode("rack-1").grpcAddress();
       ClientBuilder client =
           RaftGraphClient.newBuilder(List.of(address)).setTimeout(TestCluster.TIMEOUT);
-      assertThatThrownBy(() -> ClusterInitializer.describeNode(client.setToken(readToken), address))
+      // On a loaded machine, the node can listen before its seed has answered.
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .untilAsserted(
+              () ->
+                  assertThatThrownBy(
+                          () ->
+                              ClusterInitializer.describeNode(client.setToken(readToken), address))
+                      .hasMessageStartingWith("UNAUTHENTICATED"));
+      assertThatThrownBy(() -> ClusterInitializer.describeNode(client.setToken(rootToken), address))
           .hasMessageStartingWith("UNAUTHENTICATED");
       assertThatThrownBy(
               () ->
