@@ -224,7 +224,8 @@ public final class StatusService {
             .setTerm(replica.getTerm())
             .setAppliedIndex(replica.getAppliedIndex())
             .setSequence(replica.getState().getNextSequence() - 1)
-            .setBackfilling(needsBackfill.test(replica))
+            .setBackfilling(
+                needsBackfill.test(replica) || !replica.getLog().getCorruptRanges().isEmpty())
             .setLagging(!replica.isLeader() && !replica.isCaughtUp(MAX_LAG_MS))
             .setSnapshotIndex(replica.getAppliedState().getSnapshotId().index());
     Optional.ofNullable(replica.getRepairProgress()).ifPresent(status::setRepair);

@@ -100,6 +100,19 @@ class SafeToStopTest {
   }
 
   @Test
+  void replicaWithADamagedSegmentIsReportedAsBackfilling() {
+    ScriptedShard shard = new ScriptedShard(ScriptedShard.SLOW_BACKFILL_SETTINGS);
+    try (SimulatedCluster cluster = shard.cluster) {
+      shard.simulation.clients.stopLoad();
+      SegmentLog log = shard.corruptSealedSegments(cluster.getMachine(3));
+      assertThat(shard.describeProblems(1)).contains("still copying the retained log");
+
+      shard.runUntil(() -> log.getCorruptRanges().isEmpty());
+      assertThat(shard.describeProblems(1)).doesNotContain("still copying the retained log");
+    }
+  }
+
+  @Test
   void destinationOfAMoveCountsAsTheVoterThatItReplaces() {
     ScriptedShard shard = new ScriptedShard(ScriptedShard.SLOW_BACKFILL_SETTINGS);
     try (SimulatedCluster cluster = shard.cluster) {
