@@ -22,3 +22,15 @@ and its filtered members are refused until `group update`.
 Tokens that lack some shards are refused with `latest` or a time. A fixed time would be safe, but a client cannot tell it from "an hour ago".
 `earliest` and `snapshot` stay allowed, and the examples use them: they deliver all that the cluster has whenever they are resolved, and tokens
 resolved in advance for them would expire soon.
+
+## The processing timeout
+
+[Inferring a blocked handler from tokens](consumer-liveness.md) needed exemptions for finished shards, unavailable shards, backlogs and round robin, and still removed working members.
+
+| Option | Problem |
+|---|---|
+| Each client leaves when its handler exceeds the timeout | A sole blocked member leaves too, and `status` warns only of groups with members. Slow members pass one batch around for ever, so each client also needs a backoff |
+| **Each heartbeat reports the handler's time, and the coordinator compares it** | A hand-written member that reports nothing is never removed while it sends heartbeats; `status` still warns of its lag |
+
+Each client measures one number, and the policy is written once. The timeout doubles when a slow call returns, not at each removal, so a
+member that is blocked for good does not delay the removal of another.

@@ -14,6 +14,7 @@ StreamBatch = _schema.get_message_class("StreamBatch")
 
 # The most that one shard queues ahead of the others, unless a single batch is larger.
 _MAX_SHARD_QUEUE_BYTES = 64 << 10
+_MAX_HANDLER_TIME_MS = 2**31 - 1
 
 
 @dataclass(frozen=True, slots=True)
@@ -59,12 +60,27 @@ class DeliveryQueue:
         self._backlogs_by_shard: defaultdict[int, deque[Delivery]] = defaultdict(deque)
         self._has_changed = asyncio.Event()
         self._failure: BaseException | None = None
+        self._progress_time_s = time.monotonic()
         self.current: Delivery | None = None
         self.ended = asyncio.Event()
         self.session_deadline_s = time.monotonic()
         """In a group, the time before which the session cannot have timed out."""
 
+    def get_handler_time_ms(self) -> int:
+        """Returns for how long the application has neither finished nor taken a pending batch."""
+        if not self._awaits_application():
+            return 0
+        return min(int(1000 * (time.monotonic() - self._progress_time_s)), _MAX_HANDLER_TIME_MS)
+
+    def _awaits_application(self) -> bool:
+        return bool(self.current or self._deliveries or self.ended.is_set())
+
+    def _start_timer_if_idle(self) -> None:
+        if not self._awaits_application():
+            self._progress_time_s = time.monotonic()
+
     def add_delivery(self, delivery: Delivery) -> None:
+        self._start_timer_if_idle()
         if delivery.is_revocation:
             self._deliveries.appendleft(delivery)
             self._queued_bytes_by_shard[delivery.shard] += len(delivery.encoded_batch)
@@ -84,6 +100,7 @@ class DeliveryQueue:
             self._deliveries.append(backlog.popleft())
 
     def _dequeue_delivery(self) -> Delivery:
+        self._progress_time_s = time.monotonic()
         delivery = self._deliveries.popleft()
         self._queued_bytes_by_shard[delivery.shard] -= len(delivery.encoded_batch)
         self._enqueue_backlog(delivery.shard)
@@ -108,6 +125,7 @@ class DeliveryQueue:
         self._backlogs_by_shard[shard].clear()
 
     def end_deliveries(self, failure: BaseException | None = None) -> None:
+        self._start_timer_if_idle()
         self._failure = self._failure or failure
         self.ended.set()
         self._has_changed.set()
@@ -126,6 +144,7 @@ class DeliveryQueue:
     def mark_handled(self, delivery: Delivery | None) -> None:
         if delivery and delivery is self.current:
             self.current = None
+            self._progress_time_s = time.monotonic()
             delivery.on_handled()
 
     async def take_next(self, handled: Delivery | None) -> Delivery | None:

@@ -79,28 +79,18 @@ class GroupMember:
             "member_id": self._member_id,
             "applied_generation": self._applied_generation,
             "filter": {name: selection[name] for name in ("operations", "labels")},
-            "waits_for_handler": True,
-            "ended_shards": self._list_ended_shards(),
         }
         failure_count = 0
         while True:
             try:
                 async with self._join_lock:
+                    fields["handler_time_ms"] = self._context.queue.get_handler_time_ms()
                     return await self._call_method("JoinGroup", **fields, **self._start)
             except RaftGraphError as error:
                 if error.code not in TRANSIENT_CODES:
                     raise
             failure_count += 1
             await sleep_backoff(failure_count)
-
-    def _list_ended_shards(self) -> list[int]:
-        """A release and the final close wait for the application, so they need the timeout."""
-        shards = [
-            shard
-            for shard, owned in self._shards.items()
-            if owned.subscription.ended.is_set() and owned.release is None
-        ]
-        return shards if len(shards) < len(self._shards) else []
 
     def _apply_assignments(self, epochs: dict[int, int]) -> bool:
         """Returns whether the member now holds exactly the shards of `epochs`."""

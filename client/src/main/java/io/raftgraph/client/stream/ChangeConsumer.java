@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -62,7 +61,7 @@ public final class ChangeConsumer implements AutoCloseable {
             new BatchMerger(System::nanoTime),
             new AtomicLong(System.nanoTime()),
             new AtomicBoolean(),
-            new ConcurrentLinkedQueue<>(),
+            new HandlerCalls(),
             this::fail);
   }
 

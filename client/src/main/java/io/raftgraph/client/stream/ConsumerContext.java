@@ -7,8 +7,6 @@ import io.raftgraph.client.RaftGraphClient;
 import io.raftgraph.client.UnaryCalls;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ErrorCode;
-import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
@@ -35,7 +33,7 @@ record ConsumerContext(
     BatchMerger merger,
     AtomicLong sessionDeadlineNs,
     AtomicBoolean hasHandlerFailed,
-    Queue<CompletableFuture<?>> runningHandlerCalls,
+    HandlerCalls handlerCalls,
     Consumer<Throwable> onFailure) {
   private static final ThreadLocal<Boolean> IN_HANDLER = ThreadLocal.withInitial(() -> false);
 
@@ -57,12 +55,17 @@ record ConsumerContext(
    * {@code task} throws, the consumer fails before {@code continuation} runs.
    */
   void runHandler(HandlerTask task, Runnable continuation) {
+    Runnable onReturned =
+        () -> {
+          handlerCalls.recordCompletion();
+          continuation.run();
+        };
+    handlerCalls.recordSubmission();
     try {
       handlerExecutor.execute(
           () -> {
             IN_HANDLER.set(true);
-            CompletableFuture<?> call = new CompletableFuture<>();
-            runningHandlerCalls.add(call);
+            HandlerCalls.Call call = handlerCalls.beginCall();
             try {
               if (!hasHandlerFailed.get()) {
                 task.run();
@@ -71,14 +74,13 @@ record ConsumerContext(
               getIoExecutor().execute(() -> onFailure.accept(e));
               hasHandlerFailed.set(true);
             }
-            call.complete(null);
-            runningHandlerCalls.removeIf(CompletableFuture::isDone);
+            handlerCalls.endCall(call);
             IN_HANDLER.set(false);
-            getIoExecutor().execute(continuation);
+            getIoExecutor().execute(onReturned);
           });
     } catch (RejectedExecutionException e) {
       onFailure.accept(e);
-      continuation.run();
+      onReturned.run();
     }
   }
 

@@ -94,7 +94,7 @@ final class GroupMember implements ShardSet {
         JoinGroupRequest.newBuilder()
             .setGroup(context.options().template().getGroup())
             .setMemberId(memberId)
-            .setWaitsForHandler(true)
+            .setHandlerTimeMs(getHandlerTimeMs())
             .setAppliedGeneration(appliedGeneration);
     request
         .getFilterBuilder()
@@ -104,10 +104,6 @@ final class GroupMember implements ShardSet {
     if (start != null) {
       start.applyTo(request);
     }
-    // A release runs the handler again, so the processing timeout must apply to it.
-    ownedShards.values().stream()
-        .filter(owned -> owned.hasEnded() && !owned.isReleasing())
-        .forEach(owned -> request.addEndedShards(owned.getAssignment().getShard()));
     fencedAssignments =
         ownedShards.values().stream()
             .filter(OwnedShard::isFenced)
@@ -120,6 +116,11 @@ final class GroupMember implements ShardSet {
         request.build(),
         this::handleJoinResponse,
         this::handleJoinFailure);
+  }
+
+  private int getHandlerTimeMs() {
+    long timeNs = Math.max(context.handlerCalls().getHandlerTimeNs(), flusher.getFlushTimeNs());
+    return (int) Math.min(TimeUnit.NANOSECONDS.toMillis(timeNs), Integer.MAX_VALUE);
   }
 
   private void handleJoinFailure(RaftGraphException error) {

@@ -15,6 +15,7 @@ final class OutputFlusher {
   private final ConsumerContext context;
   private CompletableFuture<?> lastFlush = CompletableFuture.completedFuture(null);
   private boolean isFlushQueued;
+  private long flushStartNs;
 
   OutputFlusher(ConsumerContext context) {
     this.context = context;
@@ -24,10 +25,12 @@ final class OutputFlusher {
   CompletableFuture<?> flushOutput() {
     if (!isFlushQueued) {
       isFlushQueued = true;
+      flushStartNs = lastFlush.isDone() ? System.nanoTime() : flushStartNs;
       lastFlush =
           lastFlush.thenComposeAsync(
               result -> {
                 isFlushQueued = false;
+                flushStartNs = System.nanoTime();
                 checkHandler();
                 return startFlush();
               },
@@ -36,16 +39,18 @@ final class OutputFlusher {
     return lastFlush;
   }
 
+  /** Returns for how long the present flush has been running, or 0. */
+  long getFlushTimeNs() {
+    return lastFlush.isDone() ? 0 : System.nanoTime() - flushStartNs;
+  }
+
   /** A handler call that overlaps the flush may have discarded output, and throw only later. */
   private CompletionStage<?> startFlush() {
     CompletionStage<?> flush = context.options().handler().flushOutput();
     return flush.equals(NO_OUTPUT)
         ? flush
         : flush
-            .thenCompose(
-                result ->
-                    CompletableFuture.allOf(
-                        context.runningHandlerCalls().toArray(CompletableFuture<?>[]::new)))
+            .thenCompose(result -> context.handlerCalls().awaitRunningCalls())
             .thenRun(this::checkHandler);
   }
 

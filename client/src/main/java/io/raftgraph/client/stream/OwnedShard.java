@@ -56,10 +56,6 @@ final class OwnedShard {
     return subscription.getEnded().isDone() && !subscription.isFenced();
   }
 
-  boolean isReleasing() {
-    return isReleasing;
-  }
-
   boolean isFenced() {
     return subscription.isFenced();
   }

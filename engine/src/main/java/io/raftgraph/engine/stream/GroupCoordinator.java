@@ -5,13 +5,11 @@ import static java.util.Objects.requireNonNull;
 import io.raftgraph.engine.metadata.GroupKeys;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.MessageType;
-import io.raftgraph.engine.shard.OverrideRecord;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.shard.Waiter;
 import io.raftgraph.graph.state.SystemValue;
 import io.raftgraph.protocol.RaftGraphException;
-import io.raftgraph.protocol.v1.DescribeGroupResponse;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.JoinGroupRequest;
 import io.raftgraph.protocol.v1.JoinGroupResponse;
@@ -21,9 +19,7 @@ import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.raft.HistoryEpochs;
 import java.time.Duration;
-import java.util.BitSet;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -31,6 +27,8 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Manages consumer groups on the leader of the metadata group. Assignments are replicated; sessions
@@ -40,6 +38,8 @@ import org.jspecify.annotations.Nullable;
 final class GroupCoordinator {
   static final MessageType CHECK_CLAIM = new MessageType(180);
   static final MessageType SET_FILTER = new MessageType(181);
+
+  private static final Logger LOG = LoggerFactory.getLogger(GroupCoordinator.class);
 
   /** Holds how long a member with overdue heartbeats has been silent, for the next leader. */
   private static final String SILENCE_KEY_PREFIX = "group-silence/";
@@ -51,35 +51,31 @@ final class GroupCoordinator {
 
   private static final int MAX_GROUP_COUNT = 4096;
   private static final int MAX_MEMBER_COUNT = 1024;
-  private static final int REJOIN_DELAY_TIMEOUT_COUNT = 10;
   private static final int HEARTBEATS_PER_SESSION = 10;
   private static final int REBALANCE_HEARTBEAT_INTERVAL_MS = 100;
 
   /** A new leader starts all sessions anew. */
-  private record Session(long startNs, long lastCallNs, BitSet endedShards) {}
+  private record Session(long startNs, long lastCallNs) {}
 
   private final EngineLoop loop;
   private final Duration sessionTimeout;
+  private final Duration processingTimeout;
 
   /** By group and member. */
   private final Map<String, Map<String, Session>> sessionsByGroup = new TreeMap<>();
 
-  /** When a stalled member may join again, by group and member. A new leader forgets this. */
-  private final Map<List<String>, Long> rejoinTimesNs = new HashMap<>();
+  private final Map<String, ProcessingTimeout> timeoutsByGroup = new TreeMap<>();
 
   /** The term in which {@code sessionsByGroup} was loaded. */
   private long sessionTerm;
 
-  /** The version of the {@link OverrideRecord} whose groups {@code sessionsByGroup} includes. */
-  private long sessionOverrideVersion;
-
   private GroupCoordinator(EngineLoop loop) {
     this.loop = loop;
     this.sessionTimeout = loop.getSettings().get(StreamSettings.SESSION_TIMEOUT);
+    this.processingTimeout = loop.getSettings().get(StreamSettings.PROCESSING_TIMEOUT);
   }
 
-  static GroupCoordinator install(EngineLoop loop, Replicas replicas) {
-
+  static void install(EngineLoop loop, Replicas replicas) {
     GroupCoordinator coordinator = new GroupCoordinator(loop);
     LeaderCommand.register(replicas, StreamCalls.JOIN_GROUP, coordinator::joinGroup);
     LeaderCommand.register(
@@ -106,32 +102,30 @@ final class GroupCoordinator {
     loop.scheduleRepeating(
         TimeUnit.MILLISECONDS.toNanos(coordinator.getHeartbeatIntervalMs()),
         () -> coordinator.expireSessions(replicas.get(loop.getTopology().getMetadataShard())));
-    return coordinator;
   }
 
-  /** Removes {@code member} because its acknowledgements are overdue. */
-  void removeStalledMember(Replica leader, String group, String member) {
-    removeMember(leader, group, member);
-    long timeoutNs = loop.getSettings().get(StreamSettings.PROCESSING_TIMEOUT).toNanos();
-    rejoinTimesNs.values().removeIf(timeNs -> timeNs < loop.getNowNs());
-    rejoinTimesNs.put(
-        List.of(group, member), loop.getNowNs() + REJOIN_DELAY_TIMEOUT_COUNT * timeoutNs);
-  }
-
-  /** Returns whether the last call of its owner listed {@code shard} in {@code ended_shards}. */
-  boolean hasShardEnded(String group, DescribeGroupResponse.Shard shard) {
-    Session session = sessionsByGroup.getOrDefault(group, Map.of()).get(shard.getOwner());
-    return session != null && session.endedShards().get(shard.getShard());
-  }
-
-  /** A member that only echoes generations would otherwise stall its next shards at once. */
-  private boolean mustDelayRejoin(GroupState state, JoinGroupRequest request) {
-    Long rejoinTimeNs = rejoinTimesNs.get(List.of(request.getGroup(), request.getMemberId()));
-    return rejoinTimeNs != null
-        && loop.getNowNs() < rejoinTimeNs
-        && !request.getWaitsForHandler()
-        && !state.getMembers().isEmpty()
-        && !state.getMembers().contains(request.getMemberId());
+  /** Returns whether the handler of the caller is blocked, and then removes it from the group. */
+  private boolean excludeBlockedMember(
+      Replica replica, GroupState state, JoinGroupRequest request) {
+    String member = request.getMemberId();
+    ProcessingTimeout timeout =
+        timeoutsByGroup.computeIfAbsent(
+            request.getGroup(), _ -> new ProcessingTimeout(processingTimeout, sessionTimeout));
+    long handlerTimeMs = Integer.toUnsignedLong(request.getHandlerTimeMs());
+    timeout.recordHeartbeat(member, handlerTimeMs, loop.getNowNs());
+    if (!timeout.mustExclude(member, state.getMembers())) {
+      return false;
+    }
+    if (state.getMembers().contains(member)) {
+      LOG.warn(
+          "group {}: removing member {}, whose handler has run for {} ms, which exceeds {}",
+          request.getGroup(),
+          member,
+          handlerTimeMs,
+          StreamSettings.PROCESSING_TIMEOUT.key());
+      removeMember(replica, request.getGroup(), member);
+    }
+    return true;
   }
 
   /**
@@ -154,8 +148,9 @@ final class GroupCoordinator {
         state.setFilter(filter);
       }
       needsTokens = StartResolver.dependsOnCallTime(start);
-    } else if (state.mustReleaseFormerShards(request.getMemberId(), request.getAppliedGeneration())
-        || mustDelayRejoin(state, request)) {
+    } else if (excludeBlockedMember(replica, state, request)
+        || state.mustReleaseFormerShards(request.getMemberId(), request.getAppliedGeneration())) {
+      state = requireNonNull(findGroup(replica, request.getGroup()));
       reply.writeBoolean(true);
       reply.writeRaw(createJoinResponse(state, request.getMemberId(), true).toByteArray());
       return;
@@ -186,13 +181,8 @@ final class GroupCoordinator {
         getSessions(replica).computeIfAbsent(request.getGroup(), _ -> new TreeMap<>());
     long nowNs = loop.getNowNs();
     Session previous = sessions.get(request.getMemberId());
-    BitSet endedShards = new BitSet();
-    request.getEndedShardsList().stream()
-        .filter(shard -> Integer.compareUnsigned(shard, loop.getTopology().getShardCount()) < 0)
-        .forEach(endedShards::set);
     sessions.put(
-        request.getMemberId(),
-        new Session(previous == null ? nowNs : previous.startNs(), nowNs, endedShards));
+        request.getMemberId(), new Session(previous == null ? nowNs : previous.startNs(), nowNs));
     boolean isRebalancing =
         state.isRebalancing() || hasSilentOwner(state, sessions, request.getMemberId());
     clearSilence(replica, request.getGroup(), request.getMemberId());
@@ -352,6 +342,7 @@ final class GroupCoordinator {
     }
     long generation = Math.max(fencedGeneration, getDeletedGeneration(replica));
     getSessions(replica).remove(group);
+    timeoutsByGroup.remove(group);
     replica
         .getEvaluator()
         .setSystemValue(
@@ -427,30 +418,21 @@ final class GroupCoordinator {
     if (sessionTerm != replica.getTerm()) {
       sessionTerm = replica.getTerm();
       sessionsByGroup.clear();
-      sessionOverrideVersion = -1;
-    }
-
-    // A node that returns after an override can add groups during the term.
-    SystemValue override = replica.getState().getSystemValue(OverrideRecord.KEY);
-    long overrideVersion = override == null ? 0 : override.version();
-    if (sessionOverrideVersion != overrideVersion) {
-      sessionOverrideVersion = overrideVersion;
-      listGroupNames(replica).forEach(group -> addMissingSessions(replica, group));
+      timeoutsByGroup.keySet().retainAll(Set.copyOf(listGroupNames(replica)));
+      listGroupNames(replica).forEach(group -> addSessions(replica, group));
     }
     return sessionsByGroup;
   }
 
-  private void addMissingSessions(Replica replica, String group) {
+  private void addSessions(Replica replica, String group) {
     GroupState state = findGroup(replica, group);
     if (state != null) {
       Map<String, Session> members = sessionsByGroup.computeIfAbsent(group, _ -> new TreeMap<>());
       for (String member : state.getMembers()) {
-        members.putIfAbsent(
+        members.put(
             member,
             new Session(
-                loop.getNowNs(),
-                loop.getNowNs() - getLoggedSilenceNs(replica, group, member),
-                new BitSet()));
+                loop.getNowNs(), loop.getNowNs() - getLoggedSilenceNs(replica, group, member)));
       }
     }
   }

@@ -7,8 +7,6 @@ import io.raftgraph.engine.retention.RetentionPolicies;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
-import io.raftgraph.engine.shard.Waiter;
-import io.raftgraph.protocol.ResumeToken;
 import io.raftgraph.protocol.v1.DescribeGroupResponse;
 import io.raftgraph.protocol.v1.Problem;
 import java.time.Duration;
@@ -21,38 +19,24 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/**
- * Samples the consumer groups on the leader of the metadata group. It reports their lag, and
- * enforces {@code stream.group.processing.timeout} from the acknowledged tokens, so that the
- * timeout holds for any kind of client. It also renews their snapshots, because no member does so
- * while a shard moves.
- */
+/** Samples the consumer groups on the leader of the metadata group, and reports their lag. */
 final class GroupMonitor {
-  private static final Logger LOG = LoggerFactory.getLogger(GroupMonitor.class);
   private static final int SAMPLES_PER_TIMEOUT = 6;
   private static final long MIN_SAMPLE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long MAX_SAMPLE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(10);
 
-  private record GroupGauge(MultiGauge gauge, ToDoubleFunction<GroupProgress> value) {}
+  private record GroupGauge(MultiGauge gauge, ToDoubleFunction<GroupLag> value) {}
 
   private final EngineLoop loop;
   private final ClusterClock clock;
   private final Duration processingTimeout;
   private final RetentionPolicies policies;
-  private final GroupCoordinator coordinator;
   private final List<GroupGauge> gauges = new ArrayList<>();
-  private final Map<String, GroupProgress> progressByGroup = new TreeMap<>();
+  private final Map<String, GroupLag> lagsByGroup = new TreeMap<>();
   private boolean isSampling;
 
-  private GroupMonitor(
-      EngineLoop loop,
-      ClusterClock clock,
-      RetentionPolicies policies,
-      GroupCoordinator coordinator) {
-    this.coordinator = coordinator;
+  private GroupMonitor(EngineLoop loop, ClusterClock clock, RetentionPolicies policies) {
     this.policies = policies;
     this.loop = loop;
     this.clock = clock;
@@ -60,30 +44,23 @@ final class GroupMonitor {
   }
 
   static void install(
-      EngineLoop loop,
-      Replicas replicas,
-      ClusterClock clock,
-      RetentionPolicies policies,
-      GroupCoordinator coordinator) {
-    GroupMonitor monitor = new GroupMonitor(loop, clock, policies, coordinator);
-    monitor.addGauge("raftgraph.group.lag.changes", GroupProgress::getLagChanges);
-    monitor.addGauge("raftgraph.group.lag.seconds", GroupProgress::getLagSeconds);
-    monitor.addGauge("raftgraph.group.token.expiry.seconds", GroupProgress::getExpirySeconds);
+      EngineLoop loop, Replicas replicas, ClusterClock clock, RetentionPolicies policies) {
+    GroupMonitor monitor = new GroupMonitor(loop, clock, policies);
+    monitor.addGauge("raftgraph.group.lag.changes", GroupLag::getLagChanges);
+    monitor.addGauge("raftgraph.group.lag.seconds", GroupLag::getLagSeconds);
+    monitor.addGauge("raftgraph.group.token.expiry.seconds", GroupLag::getExpirySeconds);
     int metadataShard = loop.getTopology().getMetadataShard();
     loop.getNode().addProblemSource(() -> monitor.findProblems(replicas.get(metadataShard)));
     loop.getNode().addProblemSource(() -> monitor.findExpiredGroups(replicas.get(metadataShard)));
     loop.scheduleRepeating(
         Math.clamp(
-            Math.min(
-                    monitor.processingTimeout.toNanos(),
-                    loop.getSettings().get(StreamSettings.SNAPSHOT_LEASE).toNanos())
-                / SAMPLES_PER_TIMEOUT,
+            monitor.processingTimeout.toNanos() / SAMPLES_PER_TIMEOUT,
             MIN_SAMPLE_INTERVAL_NS,
             MAX_SAMPLE_INTERVAL_NS),
         () -> monitor.sampleGroups(replicas.get(metadataShard)));
   }
 
-  private void addGauge(String name, ToDoubleFunction<GroupProgress> value) {
+  private void addGauge(String name, ToDoubleFunction<GroupLag> value) {
     gauges.add(new GroupGauge(MultiGauge.builder(name).register(loop.getMeterRegistry()), value));
   }
 
@@ -92,8 +69,8 @@ final class GroupMonitor {
     if (replica == null || !replica.isLeader()) {
       return List.of();
     }
-    return progressByGroup.entrySet().stream()
-        .filter(entry -> entry.getValue().isFallingBehind())
+    return lagsByGroup.entrySet().stream()
+        .filter(entry -> entry.getValue().isFallingBehind(processingTimeout.toMillis()))
         .filter(entry -> GroupCoordinator.hasMembers(replica, entry.getKey()))
         .map(
             entry ->
@@ -116,7 +93,7 @@ final class GroupMonitor {
     if (replica == null || !replica.isLeader()) {
       return List.of();
     }
-    return progressByGroup.entrySet().stream()
+    return lagsByGroup.entrySet().stream()
         .filter(entry -> entry.getValue().hasExpiredToken())
         .map(Map.Entry::getKey)
         .filter(Set.copyOf(GroupCoordinator.listGroupNames(replica))::contains)
@@ -141,7 +118,7 @@ final class GroupMonitor {
         replica != null && replica.isLeader()
             ? GroupCoordinator.listGroupNames(replica)
             : List.of();
-    progressByGroup.keySet().retainAll(Set.copyOf(groups));
+    lagsByGroup.keySet().retainAll(Set.copyOf(groups));
     sampleNextGroup(replica, groups.iterator());
   }
 
@@ -159,58 +136,26 @@ final class GroupMonitor {
         policies,
         group,
         description -> {
-          recordSample(replica, description);
+          recordSample(description);
           sampleNextGroup(replica, groups);
         },
         _ -> {
-          progressByGroup.remove(group);
+          lagsByGroup.remove(group);
           sampleNextGroup(replica, groups);
         });
   }
 
-  private void recordSample(Replica replica, DescribeGroupResponse description) {
-    String group = description.getGroup();
-    GroupProgress progress =
-        progressByGroup.computeIfAbsent(group, _ -> new GroupProgress(processingTimeout));
-    progress.addSample(
-        description, shard -> coordinator.hasShardEnded(group, shard), loop.getNowNs());
-    if (description.getMembersCount() > 0) {
-      renewSnapshots(description);
-    }
-    for (String member : progress.findStalledMembers(loop.getNowNs())) {
-      // Not a call, which a later leader would execute on this node's outdated samples.
-      replica.awaitWritable(
-          Waiter.of(
-              () -> {
-                LOG.warn(
-                    "group {}: removing member {}, whose acknowledgements are overdue by {}",
-                    group,
-                    member,
-                    StreamSettings.PROCESSING_TIMEOUT.key());
-                coordinator.removeStalledMember(replica, group, member);
-                progress.recordRemoval(member, loop.getNowNs());
-              },
-              () -> {}));
-    }
-  }
-
-  private void renewSnapshots(DescribeGroupResponse description) {
-    for (DescribeGroupResponse.Shard shard : description.getShardsList()) {
-      if (!shard.getToken().isEmpty() && GroupProgress.hasPendingWork(shard)) {
-        PinLease lease = PinLease.fromToken(loop, ResumeToken.decode(shard.getToken()));
-        if (lease != null) {
-          lease.renewOnce(() -> {}, _ -> {});
-        }
-      }
-    }
+  private void recordSample(DescribeGroupResponse description) {
+    lagsByGroup.compute(
+        description.getGroup(),
+        (_, previous) -> new GroupLag(description, previous == null ? 0 : previous.getLagMs()));
   }
 
   private void updateGauge(GroupGauge gauge) {
     List<MultiGauge.Row<?>> rows = new ArrayList<>();
-    progressByGroup.forEach(
-        (group, progress) ->
-            rows.add(
-                MultiGauge.Row.of(Tags.of("group", group), gauge.value().applyAsDouble(progress))));
+    lagsByGroup.forEach(
+        (group, lag) ->
+            rows.add(MultiGauge.Row.of(Tags.of("group", group), gauge.value().applyAsDouble(lag))));
     gauge.gauge().register(rows, true);
   }
 }

@@ -102,8 +102,8 @@ public final class StreamService {
     LogPins.install(loop, replicas, clock);
     GroupPositions.install(replicas);
     if (loop.equals(loop.getNode().getControlLoop())) {
-      GroupMonitor.install(
-          loop, replicas, clock, policies, GroupCoordinator.install(loop, replicas));
+      GroupCoordinator.install(loop, replicas);
+      GroupMonitor.install(loop, replicas, clock, policies);
     }
     GroupEndpoints.install(loop, clock, policies);
   }

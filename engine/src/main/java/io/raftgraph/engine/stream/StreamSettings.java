@@ -65,7 +65,7 @@ public final class StreamSettings {
       Setting.ofDuration(
           "stream.group.processing.timeout",
           "1m",
-          "The time after which a member that has changes to handle and acknowledges none loses its shards to the other members.");
+          "The time that a member's handler may spend on one batch before the member loses its shards to the other members.");
 
   public static final List<Setting<?>> SETTINGS =
       List.of(

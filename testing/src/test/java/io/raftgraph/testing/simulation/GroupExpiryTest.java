@@ -110,12 +110,12 @@ final class GroupExpiryTest {
   }
 
   @Test
-  void laterChangesOfAnEndedShardDoNotRemoveItsOwner() {
-    assertThat(findOwnerAfterProcessingTimeout(List.of(0))).isEqualTo("owner");
-    assertThat(findOwnerAfterProcessingTimeout(List.of(-1, 1))).isEqualTo("other");
+  void ownerIsRemovedOnlyForItsHandlerTime() {
+    assertThat(findOwnerAfterProcessingTimeout(6000)).isEqualTo("owner");
+    assertThat(findOwnerAfterProcessingTimeout(6001)).isEqualTo("other");
   }
 
-  private static String findOwnerAfterProcessingTimeout(List<Integer> endedShards) {
+  private static String findOwnerAfterProcessingTimeout(int handlerTimeMs) {
     try (ScriptedStreams streams =
         new ScriptedStreams(3, Map.of("stream.group.processing.timeout", "6s"))) {
       JoinGroupRequest heartbeat =
@@ -123,7 +123,7 @@ final class GroupExpiryTest {
               .setGroup("audit")
               .setMemberId("owner")
               .setFrom(From.EARLIEST)
-              .addAllEndedShards(endedShards)
+              .setHandlerTimeMs(handlerTimeMs)
               .build();
       streams.putVertex("later");
       for (int second = 0; second < 20; second++) {

@@ -58,9 +58,9 @@ class GroupStatusTest {
             .setGroup(GROUP)
             .setMemberId(MEMBER)
             .setFrom(SubscribeRequest.From.EARLIEST);
-    // The second member gets its shards later, and keeps them because it is then the only one.
     JoinGroupRequest.Builder second = stalled.clone().setMemberId("member-2");
     for (int seconds = 0; seconds < 25; seconds++) {
+      stalled.setHandlerTimeMs(1000 * seconds);
       int assignmentCount = sendHeartbeat(stalled).getAssignmentsCount();
       sendHeartbeat(second);
       assertThat(assignmentCount == 0 || seconds < 10).isTrue();
