@@ -34,3 +34,16 @@ resolved in advance for them would expire soon.
 
 Each client measures one number, and the policy is written once. The timeout doubles when a slow call returns, not at each removal, so a
 member that is blocked for good does not delay the removal of another.
+
+## Runs
+
+Ordering tokens by their pins took three stored fields and seven conditions, and each fix left another case.
+
+| Option | Problem |
+|---|---|
+| Opening a snapshot replaces the position, and an acknowledgement needs the exact run | A paused node can execute that command after the member has retried elsewhere and gone on. The group then moves back: the same bug, from another late message |
+| The run is a field of batches and acknowledgements | Every hand-written member must change, and one that does not is silently ignored |
+| **Opening a snapshot only allocates a run; tokens carry it; the order is (run, stream order)** | A Java client of 0.3.0 cannot decode a token with a run, which it meets only after a restart from a snapshot within a group |
+
+A late allocation now produces a number that nobody acknowledges. A claim returns to run 0, so tokens of other epochs and of streams without a group stay usable.
+The position also knows the pins of its open runs, so it releases them itself, and members neither renew nor release.

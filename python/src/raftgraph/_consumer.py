@@ -115,6 +115,8 @@ class ConsumerSession:
     async def _release_resources(self) -> None:
         if self._member:
             await self._member.leave_group()
+        for subscription in self._subscriptions:
+            await subscription.wait_for_release()
         await self._context.tasks.cancel_tasks()
         self._on_closed(self)
 

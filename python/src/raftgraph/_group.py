@@ -118,7 +118,6 @@ class GroupMember:
         batch = StreamBatch(token=token).SerializeToString()
         queue.add_delivery(Delivery(subscription.shard, batch, handled.set, is_revocation=True))
         await handled.wait()
-        subscription.stop_renewals()
         await self._save_final_token(owned)
 
     async def _save_tokens(self, owned: _OwnedShard) -> None:

@@ -35,8 +35,7 @@ _WARNING_FAILURE_COUNT = 10
 _MAX_CLAIM_AGE_S = 1.0
 _MIN_MOVE_INTERVAL_S = 1.0
 _MAX_MOVE_INTERVAL_S = 32.0
-_RENEWALS_PER_LEASE = 6
-_MIN_RENEWAL_INTERVAL_S = 0.1
+_RELEASE_ATTEMPT_COUNT = 3
 
 
 class ConsumerOptions(TypedDict, total=False):
@@ -126,9 +125,10 @@ class Subscription:
         self._last_heartbeat: Delivery | None = None
         self._credit_bytes = 0
         self._send_command: Callable[..., None] | None = None
-        self._leased_token = ""
-        self._leased_batch_count = 0
-        self._renewal: asyncio.Task[None] | None = None
+        self._has_received_snapshot = False
+        # The last handled token, while it holds a snapshot.
+        self._snapshot_token = ""
+        self._release: asyncio.Task[None] | None = None
         self._task = context.tasks.start_task(self._follow_shard())
 
     def stop(self) -> None:
@@ -136,21 +136,16 @@ class Subscription:
         self._task.cancel()
         self._context.queue.discard_shard(self.shard)
 
-    def stop_renewals(self) -> None:
-        if self._renewal:
-            self._renewal.cancel()
-            self._renewal = None
+    async def wait_for_release(self) -> None:
+        if self._release:
+            await asyncio.wait([self._release])
 
-    async def _renew_snapshot(self, lease_ms: int) -> None:
-        """A node keeps a snapshot only while sending it, and the application can spend many leases
-        on the buffered batches.
-        """
-        calls = self._context.group_calls
-        while True:
-            await asyncio.sleep(max(_MIN_RENEWAL_INTERVAL_S, lease_ms / 1000 / _RENEWALS_PER_LEASE))
-            # The next renewal uses another node.
+    async def _release_snapshot(self, token: str) -> None:
+        """If all attempts fail, the snapshot lasts for stream.snapshot.time.max."""
+        for _ in range(_RELEASE_ATTEMPT_COUNT):
             with contextlib.suppress(RaftGraphError):
-                await calls.call_method("RenewSnapshot", token=self._leased_token)
+                await self._context.group_calls.call_method("ReleaseSnapshot", token=token)
+                return
 
     async def _follow_shard(self) -> None:
         node = self._context.calls.list_replicas(self.shard, 0)[0]
@@ -168,6 +163,7 @@ class Subscription:
     async def _read_replica(self, node: int) -> int:
         """Returns the node on which to continue, or 0 at the end of the stream."""
         fields = {"shard": self.shard, "epoch": self.epoch, **self._position}
+        fields["explicit_release"] = True
         self._request_time_s = time.monotonic()
         request = encode_message(SubscribeRequest.DESCRIPTOR, fields)
         request.MergeFrom(self._context.template)
@@ -201,26 +197,23 @@ class Subscription:
         previous_position, self._position = self._position, {"token": batch.token}
         self._failure_count = 0
         self._credit_bytes -= len(encoded_batch)
+        follows_snapshot = self._has_received_snapshot
+        self._has_received_snapshot = batch.holds_snapshot
         if (
             batch.type == StreamBatch.HEARTBEAT
-            and not (batch.snapshot_lease_ms or self._renewal)
+            and not (batch.holds_snapshot or follows_snapshot)
             and time.monotonic() < self._heartbeat_pause_end_s
         ):
             self._return_credit()
             return
         self._unhandled_bytes += len(encoded_batch)
-        if lease_ms := batch.snapshot_lease_ms:
-            self._leased_token = batch.token
-            self._leased_batch_count += 1
-            if not self._renewal:
-                self._renewal = self._context.tasks.start_task(self._renew_snapshot(lease_ms))
         on_handled = partial(
             self._finish_batch,
             batch.type,
             batch.token,
             batch.last_sequence,
             len(encoded_batch),
-            lease_ms,
+            batch.holds_snapshot,
             time.monotonic(),
         )
         check = None
@@ -239,7 +232,7 @@ class Subscription:
             return False
         self.stop()
         self._position, self._sequence, self._last_heartbeat = position, None, None
-        self._unhandled_bytes = self._leased_batch_count = 0
+        self._unhandled_bytes = 0
         self._task = self._context.tasks.start_task(self._follow_shard())
         return True
 
@@ -249,8 +242,6 @@ class Subscription:
         self._last_heartbeat = delivery if is_heartbeat else None
         if is_heartbeat and previous and queue.replace_delivery(previous, delivery):
             self._unhandled_bytes -= len(previous.encoded_batch)
-            if StreamBatch.FromString(previous.encoded_batch).snapshot_lease_ms:
-                self._leased_batch_count -= 1
         else:
             queue.add_delivery(delivery)
 
@@ -273,15 +264,14 @@ class Subscription:
         token: str,
         sequence: int,
         byte_count: int,
-        lease_ms: int,
+        holds_snapshot: bool,
         receipt_time_s: float,
     ) -> None:
         pause_s = _HEARTBEAT_PAUSE_FACTOR * (time.monotonic() - receipt_time_s)
         self._heartbeat_pause_end_s = time.monotonic() + min(pause_s, _MAX_HEARTBEAT_PAUSE_S)
-        if lease_ms:
-            self._leased_batch_count -= 1
-        elif self._leased_batch_count == 0:
-            self.stop_renewals()
+        previous_token, self._snapshot_token = self._snapshot_token, token if holds_snapshot else ""
+        if previous_token and not holds_snapshot and not self.epoch:
+            self._release = self._context.tasks.start_task(self._release_snapshot(previous_token))
         self._is_in_snapshot |= batch_type in (
             StreamBatch.SNAPSHOT_BEGIN,
             StreamBatch.SNAPSHOT_ROWS,
@@ -290,8 +280,9 @@ class Subscription:
         is_idle = (
             batch_type in (StreamBatch.HEARTBEAT, StreamBatch.END) and not self._is_in_snapshot
         )
-        # A resumed snapshot can start with heartbeats, which advance only its cursor.
-        if not is_idle or lease_ms or sequence != self._handled_sequence:
+        # A resumed snapshot can start with heartbeats, which advance only its cursor. The
+        # first token after a snapshot's catch-up releases it.
+        if not is_idle or holds_snapshot or previous_token or sequence != self._handled_sequence:
             self.advance_count += 1
         self._handled_sequence = sequence
         self.handled_token = token

@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  *     next row; otherwise null
  * @param catchUpPinId after the rows of a snapshot and until the stream has caught up, the pin that
  *     retains the log; otherwise 0
+ * @param run in a consumer group, the number of the snapshot that the shard's owner opened before
+ *     this position; otherwise 0
  */
 public record ResumeToken(
     long historyId,
@@ -30,31 +32,41 @@ public record ResumeToken(
     long term,
     long sequence,
     @Nullable ByteString snapshotCursor,
-    long catchUpPinId) {
+    long catchUpPinId,
+    long run) {
   private static final int FORMAT_VERSION = 1;
+  private static final int HAS_CURSOR = 1;
+  private static final int HAS_RUN = 2;
   private static final int MIN_BYTES = 19;
   private static final int MAX_CHARACTERS = 6000;
 
   public ResumeToken(long historyId, int shard, long index, long term, long sequence) {
-    this(historyId, shard, index, term, sequence, null, 0);
+    this(historyId, shard, index, term, sequence, null, 0, 0);
   }
 
   /** Returns the token that resumes after {@code laterSequence}, or this one if it is not later. */
   public ResumeToken advanceTo(long laterSequence) {
     return laterSequence <= sequence
         ? this
-        : new ResumeToken(historyId, shard, index, term, laterSequence, null, catchUpPinId);
+        : new ResumeToken(historyId, shard, index, term, laterSequence, null, catchUpPinId, run);
   }
 
   public ResumeToken withSnapshotCursor(@Nullable ByteString cursor) {
-    return new ResumeToken(historyId, shard, index, term, sequence, cursor, 0);
+    return new ResumeToken(historyId, shard, index, term, sequence, cursor, 0, run);
   }
 
   /** Returns this token with {@code pinId}, unless it is in a snapshot. */
   public ResumeToken withCatchUpPin(long pinId) {
     return isInSnapshot()
         ? this
-        : new ResumeToken(historyId, shard, index, term, sequence, null, pinId);
+        : new ResumeToken(historyId, shard, index, term, sequence, null, pinId, run);
+  }
+
+  public ResumeToken withRun(long newRun) {
+    return newRun == run
+        ? this
+        : new ResumeToken(
+            historyId, shard, index, term, sequence, snapshotCursor, catchUpPinId, newRun);
   }
 
   public boolean isInSnapshot() {
@@ -113,7 +125,11 @@ public record ResumeToken(
   /** Writes the fields without version and checksum, for use inside another message. */
   public void writeTo(WireWriter writer) {
     writer.writeLong(historyId).writeVarint(shard).writeVarint(index).writeVarint(term);
-    writer.writeVarint(sequence).writeBoolean(snapshotCursor != null || catchUpPinId != 0);
+    int cursorFlag = snapshotCursor != null || catchUpPinId != 0 ? HAS_CURSOR : 0;
+    writer.writeVarint(sequence).writeByte(cursorFlag | (run == 0 ? 0 : HAS_RUN));
+    if (run != 0) {
+      writer.writeVarint(run);
+    }
     if (snapshotCursor != null) {
       writer.writeBytes(snapshotCursor.toByteArray());
     } else if (catchUpPinId != 0) {
@@ -132,12 +148,14 @@ public record ResumeToken(
     if ((index | term | sequence) < 0) {
       throw new MalformedDataException("index, term or sequence is negative");
     }
-    ByteString cursor = reader.readBoolean() ? ByteString.copyFrom(reader.readBytes()) : null;
+    int flags = reader.readByte();
+    long run = (flags & HAS_RUN) == 0 ? 0 : reader.readVarint();
+    ByteString cursor = (flags & HAS_CURSOR) != 0 ? ByteString.copyFrom(reader.readBytes()) : null;
     if (cursor != null && cursor.size() == Long.BYTES) {
       long pinId = new WireReader(cursor.toByteArray()).readLong();
-      return new ResumeToken(historyId, shard, index, term, sequence, null, pinId);
+      return new ResumeToken(historyId, shard, index, term, sequence, null, pinId, run);
     }
-    return new ResumeToken(historyId, shard, index, term, sequence, cursor, 0);
+    return new ResumeToken(historyId, shard, index, term, sequence, cursor, 0, run);
   }
 
   private static int computeChecksum(byte[] bytes, int length) {

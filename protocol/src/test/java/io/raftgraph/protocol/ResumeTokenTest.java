@@ -13,7 +13,8 @@ class ResumeTokenTest {
   @Test
   void roundTripsAsUrlSafeText() {
     ResumeToken inSnapshot = TOKEN.withSnapshotCursor(ByteString.copyFromUtf8("row"));
-    for (ResumeToken token : List.of(TOKEN, inSnapshot)) {
+    for (ResumeToken token :
+        List.of(TOKEN, inSnapshot, inSnapshot.withRun(300), TOKEN.withRun(1).withCatchUpPin(5))) {
       assertThat(token.encode()).matches("[A-Za-z0-9_-]+");
       assertThat(ResumeToken.decode(token.encode())).isEqualTo(token);
     }
@@ -46,6 +47,7 @@ class ResumeTokenTest {
   @Test
   void neverAdvancesBackwards() {
     assertThat(TOKEN.advanceTo(1)).isEqualTo(TOKEN);
+    assertThat(TOKEN.withRun(2).advanceTo(5000).run()).isEqualTo(2);
     assertThat(TOKEN.advanceTo(5000).sequence()).isEqualTo(5000);
   }
 

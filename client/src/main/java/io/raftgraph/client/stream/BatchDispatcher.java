@@ -37,7 +37,7 @@ final class BatchDispatcher {
 
   private StreamBatch.Type lastType = StreamBatch.Type.CHANGES;
 
-  private boolean hasSnapshotLease;
+  private boolean holdsSnapshot;
   private boolean isNodeIsolated;
   private final List<Integer> preferredNodes = new ArrayList<>();
   private ErrorDetail lastError = ErrorDetail.getDefaultInstance();
@@ -69,8 +69,8 @@ final class BatchDispatcher {
   }
 
   /** Returns whether the token of the last batch depends on a snapshot. */
-  boolean hasSnapshotLease() {
-    return hasSnapshotLease;
+  boolean holdsSnapshot() {
+    return holdsSnapshot;
   }
 
   /** Returns the error of the last {@code ERROR} batch. */
@@ -132,7 +132,7 @@ final class BatchDispatcher {
   private void readBatch(byte[] array, int offset, int length) throws Exception {
     lastType = StreamBatch.Type.CHANGES;
     preferredNodes.clear();
-    hasSnapshotLease = false;
+    holdsSnapshot = false;
     isNodeIsolated = false;
     String token = "";
     long lastSequence = 0;
@@ -152,8 +152,7 @@ final class BatchDispatcher {
         case StreamBatch.ERROR_FIELD_NUMBER -> lastError = reader.readMessage(ErrorDetail.parser());
         case StreamBatch.PREFERRED_NODES_FIELD_NUMBER ->
             readPreferredNodes(new WireReader(reader.readBytes()));
-        case StreamBatch.SNAPSHOT_LEASE_MS_FIELD_NUMBER ->
-            hasSnapshotLease = reader.readVarint() > 0;
+        case StreamBatch.HOLDS_SNAPSHOT_FIELD_NUMBER -> holdsSnapshot = reader.readVarint() != 0;
         case StreamBatch.ISOLATED_FIELD_NUMBER -> isNodeIsolated = reader.readVarint() != 0;
         default -> reader.skipField(tag);
       }

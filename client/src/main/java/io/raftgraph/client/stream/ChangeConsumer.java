@@ -112,7 +112,7 @@ public final class ChangeConsumer implements AutoCloseable {
         new ChangeConsumer(
             client,
             new ConsumerOptions(
-                template, shards, options.start(), Map.of(), tokenCollector, null, null),
+                template, shards, options.start(), Map.of(), tokenCollector, null, null, true),
             Runnable::run);
     reader.startAndAwait(reader.started);
     reader.close();

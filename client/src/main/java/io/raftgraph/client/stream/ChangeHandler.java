@@ -21,9 +21,9 @@ public interface ChangeHandler {
 
   /**
    * Returns a stage that completes once the effects of all finished {@link #onToken} calls are
-   * durable. Before each acknowledgement, a group waits for it and for the calls that are running
-   * when it completes, and stops if it fails. Called on the client's I/O thread, concurrently with
-   * the other methods, so it must not block.
+   * durable. Before each acknowledgement or release of a snapshot, the consumer waits for it and
+   * for the calls that are running when it completes, and stops if it fails. Called on the client's
+   * I/O thread, concurrently with the other methods, so it must not block.
    */
   default CompletionStage<?> flushOutput() {
     return OutputFlusher.NO_OUTPUT;

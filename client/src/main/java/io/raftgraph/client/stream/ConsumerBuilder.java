@@ -22,6 +22,7 @@ public final class ConsumerBuilder {
   private @Nullable ResetHandler resetHandler;
   private @Nullable Executor handlerExecutor;
   private @Nullable Duration retryTimeout;
+  private boolean isResumable = true;
 
   ConsumerBuilder(RaftGraphClient client) {
     this.client = client;
@@ -85,6 +86,15 @@ public final class ConsumerBuilder {
     return this;
   }
 
+  /**
+   * If {@code isResumable} is false, a consumer without a group releases its unfinished snapshots
+   * when it stops. By default their tokens stay valid for {@code stream.snapshot.time.max}.
+   */
+  public ConsumerBuilder setResumable(boolean isResumable) {
+    this.isResumable = isResumable;
+    return this;
+  }
+
   /** Gives each {@code SnapshotRow} its own token. Otherwise only each batch has one. */
   public ConsumerBuilder setRowTokens(boolean hasRowTokens) {
     request.setRowTokens(hasRowTokens);
@@ -116,7 +126,7 @@ public final class ConsumerBuilder {
    */
   public Map<Integer, String> resolveStartTokens() {
     ConsumerOptions options =
-        new ConsumerOptions(request.build(), shards, start, tokens, event -> {}, null, null);
+        new ConsumerOptions(request.build(), shards, start, tokens, event -> {}, null, null, true);
     options.checkTokens(() -> client.getTopology().getShardCount());
     return start != null && start.dependsOnStartTime() && !options.hasGroup()
         ? Map.copyOf(ChangeConsumer.addStartTokens(client, options).tokens())
@@ -139,7 +149,14 @@ public final class ConsumerBuilder {
     }
     ConsumerOptions options =
         new ConsumerOptions(
-            request.build(), shards, start, tokens, handler, resetHandler, retryTimeout);
+            request.build(),
+            shards,
+            start,
+            tokens,
+            handler,
+            resetHandler,
+            retryTimeout,
+            isResumable);
     return ChangeConsumer.start(client, options, handlerExecutor);
   }
 }

@@ -25,7 +25,8 @@ record ConsumerOptions(
     Map<Integer, String> tokens,
     ChangeHandler handler,
     @Nullable ResetHandler resetHandler,
-    @Nullable Duration retryTimeout) {
+    @Nullable Duration retryTimeout,
+    boolean isResumable) {
 
   boolean isFiltered() {
     return template.getOperationsCount() > 0 || template.getLabelsCount() > 0;
@@ -68,7 +69,7 @@ record ConsumerOptions(
 
   ConsumerOptions withTokens(Map<Integer, String> newTokens) {
     return new ConsumerOptions(
-        template, shards, start, newTokens, handler, resetHandler, retryTimeout);
+        template, shards, start, newTokens, handler, resetHandler, retryTimeout, isResumable);
   }
 
   boolean hasGroup() {

@@ -19,6 +19,7 @@ final class FixedShardSet implements ShardSet {
   FixedShardSet(ConsumerContext context, int shardCount) {
     this.context = context;
     ConsumerOptions options = context.options();
+    OutputFlusher flusher = new OutputFlusher(context);
     for (int shard : options.listShards(shardCount)) {
       if (shard < 0 || shard >= shardCount) {
         throw new RaftGraphException(
@@ -31,7 +32,7 @@ final class FixedShardSet implements ShardSet {
             ErrorCode.INVALID_ARGUMENT,
             "shard " + shard + " has no token; a start position is required");
       }
-      subscriptions.add(new ShardSubscription(context, shard, 0, options.start(), token));
+      subscriptions.add(new ShardSubscription(context, flusher, shard, 0, options.start(), token));
     }
   }
 

@@ -4,7 +4,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 
 /**
- * Runs a member's calls of {@link ChangeHandler#flushOutput} in turn. After one of them or the
+ * Runs a consumer's calls of {@link ChangeHandler#flushOutput} in turn. After one of them or the
  * handler has failed, all later ones fail, because the output of any shard may be lost. Confined to
  * the I/O executor.
  */

@@ -41,7 +41,8 @@ final class OwnedShard {
     this.calls = calls;
     this.assignment = assignment;
     this.subscription =
-        new ShardSubscription(context, assignment.getShard(), assignment.getEpoch(), null, null);
+        new ShardSubscription(
+            context, flusher, assignment.getShard(), assignment.getEpoch(), null, null);
   }
 
   ShardAssignment getAssignment() {
@@ -169,10 +170,15 @@ final class OwnedShard {
     }
   }
 
-  /** A token expires only when a change after its sequence does, so an equal one needs no write. */
+  /**
+   * A token expires only when a change after its sequence does, so an equal one needs no write,
+   * unless it releases a snapshot or belongs to a newer one.
+   */
   private boolean isAcknowledged(ResumeToken token) {
     return acknowledged != null
         && acknowledged.sequence() == token.sequence()
+        && acknowledged.run() == token.run()
+        && acknowledged.catchUpPinId() == token.catchUpPinId()
         && Objects.equals(acknowledged.snapshotCursor(), token.snapshotCursor());
   }
 }

@@ -34,7 +34,7 @@ final class ShardSubscription {
   private final int shard;
   private final long epoch;
   private final BatchDispatcher dispatcher;
-  private final SnapshotLease snapshotLease;
+  private final SnapshotRelease snapshotRelease;
   private final MoveLimiter moveLimiter = new MoveLimiter();
   private final CompletableFuture<@Nullable Void> started = new CompletableFuture<>();
   private final CompletableFuture<@Nullable Void> ended = new CompletableFuture<>();
@@ -66,6 +66,7 @@ final class ShardSubscription {
 
   ShardSubscription(
       ConsumerContext context,
+      OutputFlusher flusher,
       int shard,
       long epoch,
       @Nullable StartPosition start,
@@ -74,7 +75,7 @@ final class ShardSubscription {
     this.shard = shard;
     this.epoch = epoch;
     this.start = start;
-    this.snapshotLease = new SnapshotLease(context);
+    this.snapshotRelease = new SnapshotRelease(context, flusher);
     this.dispatcher =
         new BatchDispatcher(
             shard,
@@ -117,7 +118,10 @@ final class ShardSubscription {
     hasTimedOut = false;
     awaitsFirstBatch = true;
     SubscribeRequest.Builder request =
-        context.options().template().toBuilder().setShard(shard).setEpoch(epoch);
+        context.options().template().toBuilder()
+            .setShard(shard)
+            .setEpoch(epoch)
+            .setExplicitRelease(true);
     String token = dispatcher.getBatchToken();
     if (token != null) {
       request.setToken(token);
@@ -148,8 +152,10 @@ final class ShardSubscription {
     isStopped = true;
     leaveCall();
     if (!isHandlerRunning) {
-      snapshotLease.stopRenewals();
-      ended.complete(null);
+      if (!context.options().isResumable()) {
+        snapshotRelease.releaseSnapshot();
+      }
+      snapshotRelease.runAfterRelease(() -> ended.complete(null));
     }
   }
 
@@ -164,9 +170,9 @@ final class ShardSubscription {
   /** Receives an encoded {@link StreamBatch} that is a range of {@code response}. */
   void onBatch(byte[] response, int offset, int length) {
     if (awaitsFirstBatch) {
-      // Before the handler runs, because it may wait for its thread for longer than a lease.
+      // Not on the handler's thread, which runs nothing after a failure.
       awaitsFirstBatch = false;
-      snapshotLease.startRenewals(response, offset, length);
+      snapshotRelease.recordFirstBatch(response, offset, length);
     }
     if (isHandlerRunning) {
       // A copy, because the credit does not cover the other shards' batches in the response.
@@ -239,7 +245,7 @@ final class ShardSubscription {
     if (!context.heartbeats().canSkipHeartbeat(lastBatchNs)
         || failureCount > 0
         || dispatcher.getBatchToken() == null
-        || dispatcher.hasSnapshotLease()
+        || dispatcher.holdsSnapshot()
         || !isHeartbeat(new WireReader(response, offset, length))) {
       return false;
     }
@@ -283,8 +289,8 @@ final class ShardSubscription {
     failureCount = 0;
     lastBatchNs = System.nanoTime();
     started.complete(null);
-    if (!dispatcher.hasSnapshotLease()) {
-      snapshotLease.stopRenewals();
+    if (!dispatcher.holdsSnapshot()) {
+      snapshotRelease.releaseSnapshot();
     }
     if (!dispatcher.getPreferredNodes().isEmpty() && tryMoveToPreferredNode()) {
       return;

@@ -22,7 +22,7 @@ record GroupDefinition(GroupState state, List<ResumeToken> startTokens) {
   SubscribeRequest getStart(int shard) {
     return startTokens.isEmpty()
         ? state.getStart()
-        : SubscribeRequest.newBuilder().setToken(startTokens.get(shard).encode()).build();
+        : GroupPosition.createStart(startTokens.get(shard));
   }
 
   void writeTo(WireWriter output) {

@@ -111,7 +111,7 @@ final class GroupDescription {
                     counter.succeed();
                   };
               if (token.isInSnapshot() && row.getLagChanges() > 0) {
-                // A failure must not clear the row's token, with which the snapshot is renewed.
+                // The snapshot is readable, so a failure only leaves the age of the lag unknown.
                 probeExpiry(row, token.withSnapshotCursor(null), token.index(), _ -> finish.run());
               } else if (reply.items().isEmpty()
                   && reply.progress() == FetchReply.Progress.BEHIND
@@ -138,7 +138,7 @@ final class GroupDescription {
       long commitTimeMs = input.readMessage(Change.parser()).getCommitTimeMs();
       row.setLagMs(Math.max(0, clock.getTimeMs() - commitTimeMs));
     }
-    // A snapshot's pin holds the log beyond retentionMs, one lease at a time.
+    // A snapshot's pin holds the log beyond retentionMs, and for a lease after its release.
     long leaseMs =
         ResumeToken.decode(row.getToken()).isInSnapshot()
             ? loop.getSettings().get(StreamSettings.SNAPSHOT_LEASE).toMillis()

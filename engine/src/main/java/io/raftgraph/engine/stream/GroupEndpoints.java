@@ -17,6 +17,7 @@ import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.JoinGroupRequest;
 import io.raftgraph.protocol.v1.LeaveGroupRequest;
 import io.raftgraph.protocol.v1.ListGroupsRequest;
+import io.raftgraph.protocol.v1.ReleaseSnapshotRequest;
 import io.raftgraph.protocol.v1.RenewSnapshotRequest;
 import io.raftgraph.protocol.v1.ResetGroupRequest;
 import io.raftgraph.protocol.v1.SubscribeRequest;
@@ -51,7 +52,9 @@ final class GroupEndpoints {
     endpoints.register(JoinGroupRequest.class, groups::joinGroup);
     endpoints.register(LeaveGroupRequest.class, groups::leaveGroup);
     endpoints.register(AcknowledgeRequest.class, groups::acknowledge);
-    endpoints.register(RenewSnapshotRequest.class, groups::renewSnapshot);
+    endpoints.register(ReleaseSnapshotRequest.class, groups::releaseSnapshot);
+    endpoints.register(
+        RenewSnapshotRequest.class, (_, context) -> context.respond(EMPTY_RESPONSE, 0, 0));
     endpoints.register(
         ListGroupsRequest.class,
         (_, context) -> groups.forwardToCoordinator(StreamCalls.LIST_GROUPS, _ -> {}, context));
@@ -148,18 +151,14 @@ final class GroupEndpoints {
     ResumeToken token = StreamErrors.decodeToken(request.getShard(), request.getToken());
     new GroupPositionCalls(
             loop, request.getGroup(), request.getShard(), request.getEpoch(), context::fail)
-        .acknowledge(token, () -> context.respond(EMPTY_RESPONSE, 0, 0));
+        .sendToken(Command.ACKNOWLEDGE, token, _ -> context.respond(EMPTY_RESPONSE, 0, 0));
   }
 
-  private void renewSnapshot(RenewSnapshotRequest request, RequestContext context) {
+  private void releaseSnapshot(ReleaseSnapshotRequest request, RequestContext context) {
     ResumeToken token = ResumeToken.decode(request.getToken());
     loop.getTopology().checkShard(token.shard());
-    PinLease lease = PinLease.fromToken(loop, token);
-    if (lease == null) {
-      context.respond(EMPTY_RESPONSE, 0, 0);
-    } else {
-      lease.renewOnce(() -> context.respond(EMPTY_RESPONSE, 0, 0), context::fail);
-    }
+    SnapshotPins.requestRelease(
+        loop, token, () -> context.respond(EMPTY_RESPONSE, 0, 0), context::fail);
   }
 
   private void describeGroup(DescribeGroupRequest request, RequestContext context) {
@@ -267,10 +266,7 @@ final class GroupEndpoints {
           shards,
           start,
           tokens -> {
-            tokens.forEach(
-                (shard, token) ->
-                    starts.put(
-                        shard, SubscribeRequest.newBuilder().setToken(token.encode()).build()));
+            tokens.forEach((shard, token) -> starts.put(shard, GroupPosition.createStart(token)));
             writeStarts.run();
           },
           context);

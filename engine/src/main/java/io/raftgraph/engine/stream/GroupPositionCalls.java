@@ -41,12 +41,12 @@ record GroupPositionCalls(
                 StreamErrors.countStartFields(stored) > 0 ? stored : definition.getStart(shard)));
   }
 
-  /** Stores {@code token} unless the position has one, and passes on the stored token. */
-  void initializePosition(ResumeToken token, Consumer<ResumeToken> onDone) {
+  /** Runs {@code command} with {@code token}, and passes the resulting token to {@code onDone}. */
+  void sendToken(GroupPositions.Command command, ResumeToken token, Consumer<ResumeToken> onDone) {
     send(
-        GroupPositions.Command.INITIALIZE,
-        SubscribeRequest.newBuilder().setToken(token.encode()).build(),
-        stored -> onDone.accept(ResumeToken.decode(stored.getToken())));
+        command,
+        GroupPosition.createStart(token),
+        result -> onDone.accept(ResumeToken.decode(result.getToken())));
   }
 
   private void send(
@@ -69,12 +69,5 @@ record GroupPositionCalls(
                 .writeMessage(argument),
         reply -> onDone.accept(reply.readMessage(SubscribeRequest.parser())),
         onFailure);
-  }
-
-  void acknowledge(ResumeToken token, Runnable onDone) {
-    send(
-        GroupPositions.Command.ACKNOWLEDGE,
-        SubscribeRequest.newBuilder().setToken(token.encode()).build(),
-        _ -> onDone.run());
   }
 }

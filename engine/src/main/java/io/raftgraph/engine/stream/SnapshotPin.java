@@ -15,19 +15,10 @@ import io.raftgraph.protocol.wire.WireWriter;
  *
  * @param index the index of the checkpoint that the reader receives
  * @param isActive false after the release, when a new snapshot may evict it
- * @param createdVersion the first version of its system value, which orders the pins of a shard; 0
- *     until it is stored
- * @param createdIndex the entry that created it, which follows {@code index} if the view is shared
  */
-record SnapshotPin(
-    long index,
-    long createdMs,
-    long expiryMs,
-    boolean isActive,
-    long createdVersion,
-    long createdIndex) {
+record SnapshotPin(long index, long createdMs, long expiryMs, boolean isActive) {
   static final String KEY_PREFIX = PinnedCheckpoints.KEY_PREFIX;
-  private static final int FORMAT_VERSION = 3;
+  private static final int FORMAT_VERSION = 2;
 
   static String createKey(long pinId) {
     return KEY_PREFIX + Long.toHexString(pinId);
@@ -39,7 +30,7 @@ record SnapshotPin(
   }
 
   SnapshotPin toReleased() {
-    return new SnapshotPin(index, createdMs, expiryMs, false, createdVersion, createdIndex);
+    return new SnapshotPin(index, createdMs, expiryMs, false);
   }
 
   byte[] encode() {
@@ -48,8 +39,6 @@ record SnapshotPin(
         .writeByte(FORMAT_VERSION)
         .writeLong(createdMs)
         .writeBoolean(isActive)
-        .writeVarint(createdVersion)
-        .writeVarint(createdIndex)
         .toByteArray();
   }
 
@@ -59,21 +48,12 @@ record SnapshotPin(
     long floorExpiryMs = input.readLong();
     int version = input.readByte();
     if (version == 1) {
-      return new SnapshotPin(
-          index, input.readLong(), input.readLong(), floorExpiryMs != 0, value.version(), index);
+      return new SnapshotPin(index, input.readLong(), input.readLong(), floorExpiryMs != 0);
     }
-    if (version != 2 && version != FORMAT_VERSION) {
+    // Format 3 appends fields that nothing reads.
+    if (version != FORMAT_VERSION && version != 3) {
       throw new MalformedDataException("unsupported snapshot pin format version " + version);
     }
-    long createdMs = input.readLong();
-    boolean isActive = input.readBoolean();
-    long createdVersion = version == 2 ? 0 : input.readVarint();
-    return new SnapshotPin(
-        index,
-        createdMs,
-        floorExpiryMs,
-        isActive,
-        createdVersion == 0 ? value.version() : createdVersion,
-        version == 2 ? index : input.readVarint());
+    return new SnapshotPin(index, input.readLong(), floorExpiryMs, input.readBoolean());
   }
 }

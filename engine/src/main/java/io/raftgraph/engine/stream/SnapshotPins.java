@@ -119,21 +119,18 @@ final class SnapshotPins {
             .filter(pin -> (pin.isActive() || isFull) && isRecent(replica, pin))
             .findFirst()
             .orElse(null);
-    long index = replica.getRaft().lastIndex() + 1;
     SnapshotPin pin;
     if (current != null) {
-      pin = new SnapshotPin(current.index(), getCreationTimeMs(), expiryMs, true, 0, index);
+      pin = new SnapshotPin(current.index(), getCreationTimeMs(), expiryMs, true);
     } else if (recent != null && !mustBeCurrent) {
       // With its own creation time, a chain of bootstraps could hold one index indefinitely.
-      pin = new SnapshotPin(recent.index(), recent.createdMs(), expiryMs, true, 0, index);
+      pin = new SnapshotPin(recent.index(), recent.createdMs(), expiryMs, true);
     } else {
       if (isFull && !evictOldestView(replica, (_, other) -> !other.isActive())) {
         throw refuseAndEvictIdlePins(replica);
       }
       replica.requestCheckpoint();
-      pin =
-          new SnapshotPin(
-              replica.getLastEvaluatedIndex(), getCreationTimeMs(), expiryMs, true, 0, index);
+      pin = new SnapshotPin(replica.getLastEvaluatedIndex(), getCreationTimeMs(), expiryMs, true);
     }
     replica.getEvaluator().setSystemValue(key, pin.encode());
   }

@@ -37,7 +37,8 @@ record StartResolver(
           position -> resolveGroupPosition(start, position, onResolved);
       claimShardIfNeeded(start, onClaimed, () -> repeatClaim(start, onClaimed));
     } else {
-      Runnable onClaimed = () -> resolveStartField(start, onResolved);
+      Runnable onClaimed =
+          () -> resolveStartField(start, token -> assignRun(start, token, onResolved));
       claimShardIfNeeded(start, _ -> onClaimed.run(), onClaimed);
     }
   }
@@ -142,8 +143,33 @@ record StartResolver(
     resolveStartField(
         position,
         position.getToken().isEmpty()
-            ? token -> createPositionCalls(claim).initializePosition(token, onResolved)
+            ? token ->
+                createPositionCalls(claim)
+                    .sendToken(GroupPositions.Command.INITIALIZE, token, onResolved)
             : onResolved);
+  }
+
+  /**
+   * Gives an owner's own start its run: a token keeps its run, a snapshot begins one, and any other
+   * start continues that of the group's position.
+   */
+  private void assignRun(
+      SubscribeRequest claim, ResumeToken token, Consumer<ResumeToken> onResolved) {
+    if (!claim.getToken().isEmpty()) {
+      onResolved.accept(token);
+    } else if (token.isInSnapshot()) {
+      createPositionCalls(claim).sendToken(GroupPositions.Command.BEGIN_RUN, token, onResolved);
+    } else {
+      createPositionCalls(claim)
+          .send(
+              GroupPositions.Command.VERIFY_CLAIM,
+              SubscribeRequest.getDefaultInstance(),
+              position ->
+                  onResolved.accept(
+                      position.getToken().isEmpty()
+                          ? token
+                          : token.withRun(ResumeToken.decode(position.getToken()).run())));
+    }
   }
 
   /** An owner that only reconnects must not depend on the metadata group. */

@@ -65,8 +65,8 @@ public final class Subscription {
    */
   private long logPinId;
 
-  /** The pin that the token of END names, so that {@link GroupPositions} can order it; or 0. */
-  private long endPinId;
+  /** The {@link ResumeToken#run} of the start, which every token of this stream repeats. */
+  private long run;
 
   private long nextIndex;
   private long heartbeatDeadlineNs;
@@ -280,6 +280,7 @@ public final class Subscription {
             request.getEpoch(),
             request.getRowTokens());
 
+    run = start.run();
     pinnedStart = SnapshotPin.getId(start) == 0 ? null : start;
     fetchFrom(start);
     if (isClosed) {
@@ -294,9 +295,9 @@ public final class Subscription {
     }
   }
 
-  /** Stops naming the pin in tokens. A group's position releases the pin of a group. */
+  /** Stops naming the pin in tokens. */
   private void endPinnedPhase(boolean releasesPin) {
-    if (pinnedStart != null && releasesPin && request.getGroup().isEmpty()) {
+    if (pinnedStart != null && releasesPin) {
       // After a failure, the pin lasts for its maximum time.
       SnapshotPins.requestRelease(loop, pinnedStart, () -> {}, _ -> {});
     }
@@ -323,6 +324,9 @@ public final class Subscription {
         && !hasSentStart
         && request.getFrom() == SubscribeRequest.From.EARLIEST) {
       fetchFrom(ResumeToken.decode(error.getEarliestToken()));
+    } else if (run != 0 && !error.getEarliestToken().isEmpty()) {
+      ResumeToken earliest = ResumeToken.decode(error.getEarliestToken()).withRun(run);
+      close(error.toBuilder().setEarliestToken(earliest.encode()).build());
     } else {
       close(error);
     }
@@ -387,11 +391,6 @@ public final class Subscription {
 
   private void sendStart(ResumeToken start) {
     hasSentStart = true;
-    if (pinnedStart != null) {
-      boolean mayCompleteSnapshot = start.isInSnapshot() || !request.getToken().isEmpty();
-      endPinId =
-          mayCompleteSnapshot && !request.getGroup().isEmpty() ? SnapshotPin.getId(start) : 0;
-    }
     boolean beginsSnapshot =
         request.getToken().isEmpty()
             && start.isInSnapshot()
@@ -408,7 +407,8 @@ public final class Subscription {
         !current.isInSnapshot() && current.sequence() >= requireNonNull(options).endSequence();
     boolean isCaughtUp = reply.progress() == Progress.CAUGHT_UP;
     if (pinnedStart != null && !current.isInSnapshot() && (hasEnded || isCaughtUp)) {
-      endPinnedPhase(!request.getExplicitRelease() && !isClosed);
+      // A group's position releases the pin of a group.
+      endPinnedPhase(!request.getExplicitRelease() && !isClosed && request.getGroup().isEmpty());
     }
     if (logPinId != 0 && (hasEnded || isCaughtUp)) {
       LogPins.releasePin(loop, request.getShard(), logPinId);
@@ -453,7 +453,6 @@ public final class Subscription {
 
   private Slice encodeBatch(StreamBatch.Type type, Slice items, ResumeToken token) {
     long pinId = pinnedStart == null ? 0 : SnapshotPin.getId(pinnedStart);
-    return service.encodeBatch(
-        type, items, token.withCatchUpPin(type == StreamBatch.Type.END ? endPinId : pinId));
+    return service.encodeBatch(type, items, token.withCatchUpPin(pinId).withRun(run));
   }
 }

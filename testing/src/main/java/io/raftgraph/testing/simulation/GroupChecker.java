@@ -1,47 +1,67 @@
 package io.raftgraph.testing.simulation;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import io.raftgraph.protocol.ResumeToken;
 import io.raftgraph.protocol.v1.StreamBatch;
 import io.raftgraph.protocol.v1.SubscribeRequest.From;
 import io.raftgraph.testing.history.PromiseViolation;
-import java.util.HashSet;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.function.BinaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Checks the positions of one consumer group, from its creation to its deletion (P4). A shard
  * resumes from its first position or from an acknowledged token, and never before a confirmed one.
+ * A snapshot that an owner opens follows every token of its former streams.
  */
 final class GroupChecker {
-  record Position(long sequence, @Nullable ByteString snapshotCursor) {
-    static Position of(String token) {
+  /** What a token covers, whichever epoch and run it has. */
+  record Offset(long sequence, @Nullable ByteString snapshotCursor) {}
+
+  /** A token as the owner of {@code epoch} received it. */
+  record Position(long epoch, long run, Offset offset) {
+    static final Comparator<Position> ORDER =
+        Comparator.comparingLong(Position::epoch)
+            .thenComparingLong(Position::run)
+            .thenComparingLong(Position::sequence)
+            .thenComparing(position -> !position.isInSnapshot());
+
+    static Position of(long epoch, String token) {
       ResumeToken decoded = ResumeToken.decode(token);
-      return new Position(decoded.sequence(), decoded.snapshotCursor());
+      return new Position(
+          epoch, decoded.run(), new Offset(decoded.sequence(), decoded.snapshotCursor()));
+    }
+
+    long sequence() {
+      return offset.sequence();
     }
 
     boolean isInSnapshot() {
-      return snapshotCursor != null;
+      return offset.snapshotCursor() != null;
     }
 
     boolean isBefore(Position other) {
-      return sequence < other.sequence
-          || (sequence == other.sequence && isInSnapshot() && !other.isInSnapshot());
+      return ORDER.compare(this, other) < 0;
     }
   }
 
   private static final class ShardPositions {
     final long sequenceBeforeCreation;
 
-    /** The first position, and each one that a member has tried to acknowledge. */
-    final Set<Position> validStarts = new HashSet<>();
+    /** The first position, and the latest at each offset that a member has tried to acknowledge. */
+    final Map<Offset, Position> validStarts = new HashMap<>();
 
     long sequenceAfterCreation = Long.MAX_VALUE;
     @Nullable Position confirmedPosition;
     long claimedEpoch;
     boolean hasEndedSnapshot;
+    boolean hasRestarted;
 
     ShardPositions(long sequenceBeforeCreation) {
       this.sequenceBeforeCreation = sequenceBeforeCreation;
@@ -89,6 +109,16 @@ final class GroupChecker {
     shards.get(shard).hasEndedSnapshot = true;
   }
 
+  /** Must be called before an owner subscribes from a new snapshot. */
+  void recordRestart(int shard) {
+    shards.get(shard).hasRestarted = true;
+  }
+
+  /** Checks that a new snapshot's tokens follow all that its owner has received before. */
+  void checkNewRun(int shard, Position start, long highestRun) {
+    require(start.run() > highestRun || hasOverride(shard), shard, "repeated the run of " + start);
+  }
+
   @Nullable Position getConfirmedPosition(int shard) {
     return shards.get(shard).confirmedPosition;
   }
@@ -96,7 +126,7 @@ final class GroupChecker {
   /** Returns the action to run if the acknowledgement succeeds. */
   Runnable beginAcknowledgement(int shard, long epoch, Position position) {
     ShardPositions positions = shards.get(shard);
-    positions.validStarts.add(position);
+    positions.validStarts.merge(position.offset(), position, BinaryOperator.maxBy(Position.ORDER));
     boolean isFenced = epoch < positions.claimedEpoch;
     return () -> {
       require(
@@ -128,12 +158,13 @@ final class GroupChecker {
                     && start.sequence() <= positions.sequenceAfterCreation;
           };
       require(isValid, shard, "began at " + start);
-      positions.validStarts.add(start);
-      positions.confirmedPosition = start;
+      positions.confirmedPosition = new Position(0, 0, start.offset());
+      positions.validStarts.put(start.offset(), positions.confirmedPosition);
     }
-    require(positions.validStarts.contains(start), shard, "resumed at the unacknowledged " + start);
+    Position stored = positions.validStarts.get(start.offset());
+    require(stored != null, shard, "resumed at the unacknowledged " + start);
     require(
-        confirmedPosition == null || !start.isBefore(confirmedPosition),
+        confirmedPosition == null || !requireNonNull(stored).isBefore(confirmedPosition),
         shard,
         "resumed at " + start + ", before the confirmed " + confirmedPosition);
   }
@@ -141,7 +172,8 @@ final class GroupChecker {
   /** Checks {@code TOKEN_EXPIRED} at or after {@code position}, or else after the group's start. */
   void checkExpiry(int shard, @Nullable Position position) {
     ShardPositions positions = shards.get(shard);
-    if (hasOverride(shard)) {
+    // After a restart, an unconfirmed acknowledgement can replace or release any position.
+    if (hasOverride(shard) || positions.hasRestarted) {
       return;
     }
     long sequence =

@@ -1,5 +1,7 @@
 package io.raftgraph.testing.simulation;
 
+import static java.util.Objects.requireNonNull;
+
 import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.ResumeToken;
 import io.raftgraph.protocol.v1.AcknowledgeRequest;
@@ -13,7 +15,10 @@ import io.raftgraph.testing.history.StreamRecord;
 import io.raftgraph.testing.simulation.GroupChecker.Position;
 import org.jspecify.annotations.Nullable;
 
-/** Consumes one shard in one epoch of a {@link SimulatedGroup}, and acknowledges some tokens. */
+/**
+ * Consumes one shard in one epoch of a {@link SimulatedGroup}, and acknowledges some tokens, also
+ * those of a stream that it has replaced by a new snapshot.
+ */
 final class GroupShardConsumer {
   private static final long RECONNECT_DELAY_NS = 40 * Scheduler.MILLISECOND_NS;
 
@@ -32,6 +37,11 @@ final class GroupShardConsumer {
   /** The position that was confirmed when the subscription began. */
   private @Nullable Position confirmedPosition;
 
+  /** The last token before a restart from a snapshot, which is acknowledged late. */
+  private @Nullable String formerToken;
+
+  private long highestRun;
+  private boolean isRestarting;
   private boolean isAcknowledging;
   private boolean isStopped;
 
@@ -48,7 +58,7 @@ final class GroupShardConsumer {
   boolean hasCaughtUp(int expectedShard) {
     return shard == expectedShard
         && lastBatch != null
-        && !Position.of(lastBatch.getToken()).isInSnapshot()
+        && !Position.of(epoch, lastBatch.getToken()).isInSnapshot()
         && !cluster.observer.isReplaced(ResumeToken.decode(lastBatch.getToken()))
         && lastBatch.getLastSequence() == cluster.observer.getLastSequence(shard);
   }
@@ -80,7 +90,14 @@ final class GroupShardConsumer {
       return;
     }
     SubscribeRequest.Builder request = createRequest();
-    if (lastBatch != null && scheduler.drawChance(0.5)) {
+    isRestarting = lastBatch != null && group.isDisrupting() && scheduler.drawChance(0.3);
+    if (isRestarting) {
+      checker.recordRestart(shard);
+      request.setFrom(SubscribeRequest.From.SNAPSHOT);
+      formerToken = requireNonNull(lastBatch).getToken();
+      lastBatch = null;
+      record = null;
+    } else if (lastBatch != null && scheduler.drawChance(0.5)) {
       request.setToken(lastBatch.getToken());
     } else {
       lastBatch = null;
@@ -101,12 +118,16 @@ final class GroupShardConsumer {
       handleError(batch.getError());
       return;
     }
-    Position position = Position.of(batch.getToken());
-    if (lastBatch == null) {
+    Position position = Position.of(epoch, batch.getToken());
+    if (lastBatch == null && isRestarting) {
+      checker.checkNewRun(shard, position, highestRun);
+      cluster.coverage.increment("group.restarted_from_snapshot");
+    } else if (lastBatch == null) {
       checker.checkStart(shard, position, confirmedPosition);
       cluster.coverage.increment("group.started_from_position");
     }
     lastBatch = batch;
+    highestRun = Math.max(highestRun, position.run());
     checker.recordClaim(shard, epoch);
     boolean endsSnapshot = batch.getType() == StreamBatch.Type.SNAPSHOT_END;
     if (endsSnapshot) {
@@ -124,7 +145,8 @@ final class GroupShardConsumer {
       subscribeWithOtherFilter();
     }
     if (!isAcknowledging && scheduler.drawChance(0.1)) {
-      acknowledgeToken(batch.getToken());
+      acknowledgeToken(
+          formerToken != null && scheduler.drawChance(0.3) ? formerToken : batch.getToken());
     }
   }
 
@@ -147,7 +169,7 @@ final class GroupShardConsumer {
     cluster.coverage.increment("group.stream." + code);
     if (code == ErrorCode.TOKEN_EXPIRED) {
       checker.checkExpiry(
-          shard, lastBatch == null ? confirmedPosition : Position.of(lastBatch.getToken()));
+          shard, lastBatch == null ? confirmedPosition : Position.of(epoch, lastBatch.getToken()));
       group.abandonGroup();
     } else if (code == ErrorCode.FENCED || Errors.isTransient(code)) {
       lastBatch = code == ErrorCode.FENCED ? null : lastBatch;
@@ -161,7 +183,7 @@ final class GroupShardConsumer {
 
   private void acknowledgeToken(String token) {
     isAcknowledging = true;
-    Runnable onSuccess = checker.beginAcknowledgement(shard, epoch, Position.of(token));
+    Runnable onSuccess = checker.beginAcknowledgement(shard, epoch, Position.of(epoch, token));
     ClientConnection.sendToRandomNode(
         cluster,
         AcknowledgeRequest.newBuilder()

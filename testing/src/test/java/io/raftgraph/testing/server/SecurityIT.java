@@ -263,7 +263,7 @@ class SecurityIT {
   @CsvSource({
     "read, get traverse find_paths subgraph scan_vertices multi_read",
     "write, write get_restore_state set_restore_state record_import_batch",
-    "stream, subscribe subscribe_many join_group leave_group acknowledge renew_snapshot list_groups describe_group"
+    "stream, subscribe subscribe_many join_group leave_group acknowledge renew_snapshot release_snapshot list_groups describe_group"
   })
   void roleGrantsOnlyItsEndpoints(String role, String expectedEndpoints) throws IOException {
     assertThat(findAcceptingEndpoints(createToken(role + "-only", role), "PERMISSION_DENIED"))

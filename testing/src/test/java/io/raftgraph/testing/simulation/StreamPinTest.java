@@ -7,11 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raftgraph.engine.retention.RetentionFloor;
 import io.raftgraph.protocol.v1.ErrorCode;
-import io.raftgraph.protocol.v1.RenewSnapshotRequest;
 import io.raftgraph.protocol.v1.StreamBatch;
 import io.raftgraph.protocol.v1.SubscribeRequest;
 import io.raftgraph.protocol.v1.SubscribeRequest.From;
-import io.raftgraph.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -122,24 +120,18 @@ class StreamPinTest {
   @EnumSource(names = {"SNAPSHOT_BEGIN", "SNAPSHOT_END"})
   void groupStoresTheTokenOfASnapshotThatRestartedOnAnOlderView(StreamBatch.Type type) {
     writeChanges(5);
-    String olderToken =
-        streams.readToEnd(createRequest(From.SNAPSHOT)).batches.stream()
+    streams.readToEnd(createRequest(From.SNAPSHOT).setExplicitRelease(true));
+    streams.putVertex("later");
+    var claim = createClaim("risk", streams.joinGroup("risk", "member", From.LATEST));
+    StreamBatch former = streams.readToEnd(claim).batches.getLast();
+    streams.acknowledgeToken(claim, former.getToken());
+    StreamBatch older =
+        subscribeUntil(claim.clone().setFrom(From.SNAPSHOT), type).batches.stream()
             .filter(batch -> batch.getType() == type)
             .findFirst()
-            .orElseThrow()
-            .getToken();
-    streams.putVertex("later");
-    var claim = createClaim("risk", streams.joinGroup("risk", "member", From.SNAPSHOT));
-    RecordingSubscriber member = subscribeUntil(claim.clone(), StreamBatch.Type.SNAPSHOT_ROWS);
-    streams.acknowledgeToken(claim, member.getToken());
-    if (type == StreamBatch.Type.SNAPSHOT_END) {
-      streams.acknowledgeToken(claim, olderToken);
-      assertThat(streams.describeGroup("risk").getShards(0).getToken())
-          .as("the token while its snapshot exists")
-          .isEqualTo(member.getToken());
-      member.disconnect();
-      streams.scheduler.runFor(MAX_TIME_NS + LEASE_NS);
-    }
+            .orElseThrow();
+    assertThat(older.getLastSequence()).isLessThan(former.getLastSequence());
+    String olderToken = older.getToken();
 
     streams.acknowledgeToken(claim, olderToken);
 
@@ -172,8 +164,6 @@ class StreamPinTest {
             .filter(batch -> batch.getType() != StreamBatch.Type.HEARTBEAT)
             .toList();
     streams.acknowledgeToken(claim, beginSnapshot(claim));
-    streams.requireSuccess(
-        RenewSnapshotRequest.newBuilder().setToken(lateBatches.getFirst().getToken()).build());
 
     lateBatches.forEach(batch -> streams.acknowledgeToken(claim, batch.getToken()));
 
@@ -231,7 +221,6 @@ class StreamPinTest {
   }
 
   @Test
-  @ExpectedFailure("a token without a pin does not show which open stream issued it")
   void lateTokenOfAConcurrentStreamDoesNotReplaceANewBootstrap() {
     writeChanges(5);
     var claim = createClaim("risk", streams.joinGroup("risk", "member", From.LATEST));
@@ -241,6 +230,21 @@ class StreamPinTest {
     streams.acknowledgeToken(claim, token);
 
     streams.acknowledgeToken(claim, lateToken);
+
+    assertThat(streams.describeGroup("risk").getShards(0).getToken()).isEqualTo(token);
+  }
+
+  @Test
+  void lateStartOfANewBootstrapDoesNotReplaceTheTokenAfterIt() {
+    writeChanges(5);
+    var claim = createClaim("risk", streams.joinGroup("risk", "member", From.LATEST));
+    RecordingSubscriber member =
+        streams.subscribe(streams.findFollower(), claim.clone().setFrom(From.SNAPSHOT));
+    streams.runUntil(() -> !member.batches.getLast().getHoldsSnapshot());
+    String token = member.getToken();
+    streams.acknowledgeToken(claim, token);
+
+    streams.acknowledgeToken(claim, member.batches.getFirst().getToken());
 
     assertThat(streams.describeGroup("risk").getShards(0).getToken()).isEqualTo(token);
   }
