@@ -1,7 +1,7 @@
-# Paging misses or repeats an edge whose timestamp changes (open)
+# Paging silently missed or repeated an edge whose timestamp changed
 
 - Found by: documentation reviewer (model).
-- Showed as: An edge that moves across the position of a page token is on no page, or on two.
-- Cause: A token is a position in timestamp order.
-- Fix: None. Pages promise edge order, a constant cost and tokens that never expire. To return a moved edge once, a later page needs its position at the first page: either the shard keeps old positions without a time limit, or the token lists the returned edges. Skipping versions above the first page's would stop the repeats, but lose every edge that is merely updated.
-- Test: `ChangingEdgeQueryTest`, as an expected failure.
+- Showed as: An edge that moved across the position of a page token was on no page, or on two, with no indication.
+- Cause: A token is a position in timestamp order, and held nothing about the state that it came from.
+- Fix: Later pages report `list_changed` and `truncated`; see [the decision](../paging.md).
+- Test: `ChangingEdgeQueryTest`, `EdgeMovesTest`, and `PageChecker` in the simulator.

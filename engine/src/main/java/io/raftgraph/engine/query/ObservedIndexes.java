@@ -22,6 +22,11 @@ final class ObservedIndexes {
     }
   }
 
+  /** Returns the highest index at which any hop has read {@code shard}. */
+  long getMaxIndex(int shard) {
+    return Math.max(earlierHops.get(shard), currentHop.get(shard));
+  }
+
   /** Returns the index that a replica of {@code shard} must have applied for the current hop. */
   long getMinIndex(int shard) {
     return earlierHops.get(shard);

@@ -221,6 +221,11 @@ final class QueryExecution {
     shardReads.addRead(shard, appliedIndex, lagEntries, lagMs);
   }
 
+  /** Returns the lowest index at which the request has read {@code shard}. */
+  long getMinReadIndex(int shard) {
+    return shardReads.getAppliedIndex(shard);
+  }
+
   void beginStep(int vertexCount) {
     if (profiler != null) {
       profiler.addSample(vertexCount, budget.getExaminedEdgeCount(), messageCount);

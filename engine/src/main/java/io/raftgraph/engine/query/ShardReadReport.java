@@ -40,6 +40,16 @@ final class ShardReadReport {
     }
   }
 
+  /** Returns the lowest applied index of the reads of {@code shard}, or 0 if there was none. */
+  long getAppliedIndex(int shard) {
+    for (int offset = 0; offset < valueCount; offset += 2) {
+      if (positions[offset] == shard) {
+        return positions[offset + 1];
+      }
+    }
+    return 0;
+  }
+
   void writeFields(WireWriter response) {
     for (int offset = 0; offset < valueCount; offset += 2) {
       int start = response.beginDelimitedField(TraverseResponse.SHARDS_FIELD_NUMBER);

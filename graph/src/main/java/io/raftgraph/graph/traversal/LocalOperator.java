@@ -14,6 +14,7 @@ interface LocalOperator {
   int GET_EDGE = 3;
   int SCAN_VERTICES = 4;
   int EXPAND_WITH_TOTAL = 5;
+  int FIND_MOVES = 6;
 
   /** Reads the parameters, whose bytes stay unchanged until the last record is complete. */
   void configure(WireReader parameters);

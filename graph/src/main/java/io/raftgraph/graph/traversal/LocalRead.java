@@ -91,6 +91,7 @@ public final class LocalRead {
           case LocalOperator.GET_VERTEX -> getVertex;
           case LocalOperator.GET_EDGE -> getEdge;
           case LocalOperator.SCAN_VERTICES -> scanVertices;
+          case LocalOperator.FIND_MOVES -> new FindMovesOperator();
           default ->
               throw new RaftGraphException(
                   ErrorCode.UNAVAILABLE,

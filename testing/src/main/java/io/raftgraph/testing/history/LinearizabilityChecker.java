@@ -45,9 +45,7 @@ final class LinearizabilityChecker {
   private final WriteChecker writes;
   private final EdgeChecker edges;
   private final Map<String, Map<Integer, Long>> sequencesByBookmark = new HashMap<>();
-
-  /** The last edge before the page that a token starts. */
-  private final Map<String, StepSelection.Half> pageStartsByToken = new HashMap<>();
+  private final PageChecker pages = new PageChecker();
 
   /**
    * What a read must include: all that was committed before a time per shard, and a bookmark's
@@ -196,11 +194,7 @@ final class LinearizabilityChecker {
             response.getShardsList());
     TraversalChecker checker = createTraversalChecker(requirement);
     if (request.getPageSize() > 0) {
-      List<StepSelection.Half> page =
-          checker.checkPage(request, response, pageStartsByToken.get(request.getPageToken()));
-      if (response.hasNextPageToken()) {
-        pageStartsByToken.put(response.getNextPageToken(), page.getLast());
-      }
+      pages.checkPage(request, response, checker);
       return;
     }
     checker.checkTraversal(request, response);

@@ -80,6 +80,10 @@ final class TraversalChecker {
     this.window = window;
   }
 
+  ReadWindow getWindow() {
+    return window;
+  }
+
   void checkTraversal(TraverseRequest request, TraverseResponse response) {
     Hop hop = followSteps(request, request.getStartList());
     checkFlag("truncated", response.getTruncated(), hop);
@@ -289,7 +293,7 @@ final class TraversalChecker {
         .collect(Collectors.toSet());
   }
 
-  private void require(boolean condition, Object... finding) {
+  void require(boolean condition, Object... finding) {
     if (!condition) {
       throw new PromiseViolation(
           promise,

@@ -17,7 +17,6 @@ import io.raftgraph.protocol.v1.TraverseResponse;
 import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.protocol.v1.WriteRequest;
 import io.raftgraph.protocol.v1.WriteResponse;
-import io.raftgraph.testing.ExpectedFailure;
 import io.raftgraph.testing.simulation.BlockingCluster;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,6 +28,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reads a vertex's edges while they are written. */
@@ -104,15 +104,40 @@ final class ChangingEdgeQueryTest {
     assertThat(edges.getLast().getVersion()).isGreaterThan(edges.getFirst().getVersion());
   }
 
-  @Test
-  @ExpectedFailure("a page token is a position in timestamp order")
-  void pagesIncludeAnEdgeWhoseTimestampRises() {
-    cluster.write(List.of(createPayment(1, 1, 1), createPayment(2, 2, 1)));
-    TraverseRequest firstPage = parseTraversal("'result': 'EDGES', 'steps': [{}], 'page_size': 1");
-    String token = cluster.traverse(firstPage).getNextPageToken();
-    cluster.write(List.of(createPayment(1, 3, 1)));
-    assertThat(cluster.traverse(firstPage.toBuilder().setPageToken(token).build()).getEdgesList())
-        .hasSize(1);
+  /** The first page has the payment at time 40, and the others follow at 30, 20 and 10. */
+  @ParameterizedTest
+  @CsvSource({
+    "LEADER, 1, 50, true",
+    "LEADER, 4, 5, true",
+    "FOLLOWER, 1, 50, true",
+    "LEADER, 1, 35, false",
+    "LEADER, 1, 10, false",
+    "LEADER, 5, 50, false",
+    "FOLLOWER, 1, 35, false"
+  })
+  void pagesReportAnEdgeThatCrossesTheirPosition(
+      String consistency, int payee, long newTimestampMs, boolean isListChanged) {
+    cluster.write(
+        IntStream.rangeClosed(1, 4)
+            .mapToObj(index -> createPayment(index, 10L * index, 1))
+            .toList());
+    cluster.runFor(Duration.ofSeconds(1));
+    TraverseRequest request =
+        parseTraversal(
+            "'result': 'EDGES', 'steps': [{'labels': ['paid']}], 'page_size': 1, 'consistency': '%s'"
+                .formatted(consistency));
+    TraverseResponse page = cluster.traverse(request);
+    cluster.write(List.of(createPayment(payee, newTimestampMs, 2)));
+    cluster.runFor(Duration.ofSeconds(1));
+
+    List<Edge> edges = new ArrayList<>(page.getEdgesList());
+    while (page.hasNextPageToken()) {
+      page = cluster.traverse(request.toBuilder().setPageToken(page.getNextPageToken()).build());
+      assertThat(page.getListChanged()).isEqualTo(isListChanged);
+      assertThat(page.getTruncated()).isEqualTo(isListChanged);
+      edges.addAll(page.getEdgesList());
+    }
+    assertThat(edges.size() != 4).isEqualTo(isListChanged);
   }
 
   private List<byte[]> readDuringWrites(MessageLite read, IntFunction<List<Mutation>> createWrite) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.micrometer.core.instrument.Counter;
 import io.raftgraph.client.Elements;
 import io.raftgraph.client.Mutations;
+import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.protocol.v1.Direction;
 import io.raftgraph.protocol.v1.Edge;
@@ -185,6 +186,13 @@ final class LifecycleModelTest {
     cluster.runUntil(() -> repairs.count() > previousRepairCount);
     cluster.runUntil(() -> getLeader().getRaft().transferLeadership(nodeId));
     cluster.runUntil(() -> cluster.getReplica(nodeId, HUB_SHARD).isLeader());
+    // A verification reports a replica that the receiving node has not yet reconnected to.
+    cluster.runUntil(() -> IntStream.rangeClosed(1, NODE_COUNT).allMatch(this::isFullyConnected));
+  }
+
+  private boolean isFullyConnected(int nodeId) {
+    Topology topology = cluster.getReplica(nodeId, HUB_SHARD).getLoop().getTopology();
+    return IntStream.rangeClosed(1, NODE_COUNT).allMatch(topology::isConnected);
   }
 
   private void checkPages(Direction direction, String label) {
