@@ -42,6 +42,7 @@ final class ShardBackup implements ChangeHandler {
           ChangeConsumer.newBuilder(client)
               .setShards(List.of(shard))
               .setStart(StartPosition.snapshot())
+              .setResumable(false)
               .setFollow(false)
               .setOperations(Change.Operation.PUT_VERTEX, Change.Operation.PUT_OUT_EDGE)
               .setHandlerExecutor(executor)
