@@ -2,7 +2,6 @@ package io.raftgraph.engine;
 
 import io.raftgraph.engine.background.BackgroundScheduler;
 import io.raftgraph.engine.clock.ClusterClock;
-import io.raftgraph.engine.lifecycle.Deletions;
 import io.raftgraph.engine.lifecycle.EdgeExpiry;
 import io.raftgraph.engine.lifecycle.ImportBatches;
 import io.raftgraph.engine.lifecycle.RestoreStates;
@@ -12,7 +11,7 @@ import io.raftgraph.engine.metadata.MetadataImage;
 import io.raftgraph.engine.metadata.MetadataStore;
 import io.raftgraph.engine.mirror.Mirrors;
 import io.raftgraph.engine.query.Queries;
-import io.raftgraph.engine.repair.LeaderOverride;
+import io.raftgraph.engine.recovery.RecoveryService;
 import io.raftgraph.engine.repair.RepairService;
 import io.raftgraph.engine.repair.RepairSettings;
 import io.raftgraph.engine.retention.ClusterCapacity;
@@ -106,16 +105,15 @@ public final class Engine implements AutoCloseable {
     for (EngineLoop loop : node.getLoops()) {
       Replicas loopReplicas = replicas.get(loop);
       Mirrors mirrors = new Mirrors(loop, loopReplicas);
-      Deletions deletions =
-          Writes.install(loop, loopReplicas, clock, mirrors, getCapacity.apply(loop), memoryLimit);
+      Writes.install(loop, loopReplicas, clock, mirrors, getCapacity.apply(loop), memoryLimit);
       EdgeExpiry.install(loop, loopReplicas, clock, controlPlane.getStore(loop), mirrors);
-      LeaderOverride.install(loop, loopReplicas, controlPlane);
       RestoreStates.install(loop);
       ImportBatches.install(loop);
       schemas.install(loop, loopReplicas, mirrors);
-      Verification.install(loop, loopReplicas, mirrors, deletions);
+      Verification.install(loop, loopReplicas, mirrors);
       MembershipService.install(loop, loopReplicas, controlPlane, getCapacity.apply(loop));
     }
+    RecoveryService.install(node, replicas, controlPlane, clock);
     streamsByLoop =
         StreamService.install(
             node,

@@ -63,7 +63,7 @@ public record Configuration(
   }
 
   /** Returns whether the voters that satisfy {@code isIncluded} can elect and commit. */
-  boolean hasQuorum(Predicate<Integer> isIncluded) {
+  public boolean hasQuorum(Predicate<Integer> isIncluded) {
     long includedCount = voters.stream().filter(isIncluded).count();
     return includedCount >= quorumSize()
         || (!exchangedVoters.isEmpty()

@@ -96,8 +96,8 @@ final class Election {
 
   /**
    * No peer can tell a lone voter that its disk was restored. A random term keeps it from reusing
-   * the terms of the lost entries, so that their tokens are refused. The terms after an override
-   * have too few bits for this.
+   * the terms of the lost entries, so that their tokens are refused. The terms of release 0.3.0
+   * after a force-leader have too few bits for this.
    */
   private int selectTermIncrement() {
     boolean mayReuseTerms =

@@ -27,7 +27,11 @@ public record HardState(long term, int votedFor, boolean recovering, Stage stage
      * The host must finish deleting its files, which may hold a replaced history, before it starts
      * a node.
      */
-    DISCARDED
+    DISCARDED,
+    /**
+     * The host appends the first entries of the term's epoch by itself. The replica is suspended.
+     */
+    REBUILDING
   }
 
   /** The state of a founding voter. Valid only in the one-time creation of a group. */

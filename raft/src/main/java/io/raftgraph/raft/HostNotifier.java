@@ -52,7 +52,8 @@ final class HostNotifier {
   }
 
   private boolean applyNextEntry() {
-    Entry entry = roles.isRepairing() ? null : state.log.pollApplicableEntry();
+    Entry entry =
+        roles.isRepairing() || state.isRebuilding() ? null : state.log.pollApplicableEntry();
     if (entry != null) {
       state.host.applyEntry(entry);
     }

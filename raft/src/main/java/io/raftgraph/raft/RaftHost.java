@@ -101,10 +101,10 @@ public interface RaftHost {
   void onRepairRequired(int leaderId, long targetIndex, Configuration configuration);
 
   /**
-   * Reports that {@link RaftNode#forceLeadership} ran on another replica, so that even committed
-   * entries here may conflict with the group's log. The node has stopped. The host durably records
-   * {@code term}, discards the replica's data, and starts an empty, {@link HardState.Stage#JOINING}
-   * node in that term. No crash may leave the old log with the new term.
+   * Reports that another replica has rebuilt the group, so that even committed entries here may
+   * conflict with the group's log. The node has stopped. The host durably records {@code term},
+   * discards the replica's data, and starts an empty, {@link HardState.Stage#JOINING} node in that
+   * term. No crash may leave the old log with the new term.
    */
   void onHistoryReplaced(long term);
 }

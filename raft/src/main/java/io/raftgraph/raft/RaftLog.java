@@ -217,9 +217,8 @@ final class RaftLog {
       // A leader appends a configuration only after the previous one has committed.
       committedConfiguration = latestConfiguration;
       latestConfiguration = Configuration.decode(entry.payload());
-      if (HistoryEpochs.getHistoryNumber(entry.term())
-          > HistoryEpochs.getHistoryNumber(getTerm(lastIndex - 1))) {
-        // An override needs no commit, so a recovery does not wait for the voters that it replaced.
+      if (HistoryEpochs.getEpoch(entry.term()) > HistoryEpochs.getEpoch(getTerm(lastIndex - 1))) {
+        // A rebuild needs no commit, so a recovery does not wait for the voters that it replaced.
         committedConfiguration = latestConfiguration;
       }
     }

@@ -26,7 +26,7 @@ public final class RaftNode {
 
   /** Announces the replica to its peers. Call it once, before any event. */
   public void start() {
-    roles.startIncarnation(!state.isCurrent());
+    roles.startIncarnation(state.isRecovering());
     notifier.notifyHost();
   }
 
@@ -52,10 +52,9 @@ public final class RaftNode {
     }
     if (envelope.receiverIncarnation() != state.incarnation()) {
       state.sendMessage(envelope.senderId(), new Message.Hello());
-    } else if (HistoryEpochs.getHistoryNumber(envelope.term())
-        > HistoryEpochs.getHistoryNumber(term())) {
+    } else if (HistoryEpochs.getEpoch(envelope.term()) > HistoryEpochs.getEpoch(term())) {
       onLaterEpoch(envelope);
-    } else if (!state.isSuperseded()) {
+    } else if (!state.isSuspended()) {
       roles.receive(envelope);
       notifier.notifyHost();
     }
@@ -66,7 +65,7 @@ public final class RaftNode {
    * #isQuiescent}.
    */
   public void tick() {
-    if (!notifier.isStopped()) {
+    if (!notifier.isStopped() && !state.isSuspended()) {
       roles.tick();
       notifier.notifyHost();
     }
@@ -91,16 +90,20 @@ public final class RaftNode {
   }
 
   /**
-   * Reports that the group has had a leader in {@code leaderTerm}. If that is of a later epoch,
-   * this replica stops serving and voting, but keeps its log.
+   * Sets whether the replica takes no part in its group and serves nothing. It keeps its log until
+   * a peer proves that it holds a later epoch. May precede {@link #start}.
    */
-  public void observeLeaderTerm(long leaderTerm) {
-    if (!notifier.isStopped()
-        && !HistoryEpochs.areConcurrent(leaderTerm, term())
-        && HistoryEpochs.getHistoryNumber(leaderTerm)
-            > HistoryEpochs.getHistoryNumber(getHighestSeenTerm())) {
-      roles.markSuperseded(leaderTerm);
+  public void setSuspended(boolean isSuspended) {
+    boolean wasSuspended = state.isSuspended();
+    state.setSuspended(isSuspended);
+    if (notifier.isStopped() || state.isSuspended() == wasSuspended) {
+      return;
+    }
+    if (isSuspended) {
+      roles.clearRole();
       notifier.notifyHost();
+    } else {
+      start();
     }
   }
 
@@ -179,7 +182,7 @@ public final class RaftNode {
     if (notifier.isStopped() || index <= log.appliedIndex()) {
       return false;
     }
-    if (HistoryEpochs.getHistoryNumber(term) > HistoryEpochs.getHistoryNumber(term())) {
+    if (HistoryEpochs.getEpoch(term) > HistoryEpochs.getEpoch(term())) {
       throw new IllegalArgumentException(
           "term " + term + " is of a later epoch than term " + term());
     }
@@ -257,21 +260,34 @@ public final class RaftNode {
   }
 
   /**
-   * The operator's override for a lost majority, to be run on one replica only. That replica
-   * becomes the only voter and starts a new {@link HistoryEpochs history epoch}. Saved writes that
-   * it lacks are lost. The other members become learners, and discard their data if they return.
-   *
-   * @param knownTerm the group's highest term according to other sources, or 0. The new epoch
-   *     follows it
-   * @return false, with no effect, during a repair
+   * Suspends the replica, also across restarts, and gives it the first term of {@code epoch}. Once
+   * {@link #isHardStateDurable}, the host applies {@link #listUnappliedEntries} and appends entries
+   * of that term, beginning with a configuration in which this replica is the only voter. Not
+   * during a repair.
    */
-  public boolean forceLeadership(long knownTerm) {
-    if (notifier.isStopped() || roles.isRepairing()) {
-      return false;
-    }
-    roles.forceLeadership(knownTerm);
+  public void beginRebuild(int epoch) {
+    roles.clearRole();
+    state.persistRebuildStage(HistoryEpochs.getFirstTerm(epoch), HardState.Stage.REBUILDING);
     notifier.notifyHost();
-    return true;
+  }
+
+  /** Ends the rebuild, whose entries {@link #installCommittedPrefix} must have reported. */
+  public void finishRebuild() {
+    state.persistRebuildStage(term(), HardState.Stage.ESTABLISHED);
+    start();
+  }
+
+  public boolean isRebuilding() {
+    return state.isRebuilding();
+  }
+
+  /** Returns whether the disk may have lost state that the replica once reported as durable. */
+  public boolean isRecovering() {
+    return state.isRecovering();
+  }
+
+  public boolean isHardStateDurable() {
+    return state.isHardStateDurable();
   }
 
   public Role role() {
@@ -295,9 +311,9 @@ public final class RaftNode {
     return state.term();
   }
 
-  /** Returns {@link #term}, or a higher term of an epoch that has superseded this replica. */
-  public long getHighestSeenTerm() {
-    return state.getHighestSeenTerm();
+  /** Returns the term of the entry at {@link #lastIndex}. */
+  public long lastTerm() {
+    return log.lastTerm();
   }
 
   /** Returns the leader's id, or {@link Configuration#NO_NODE}. */
@@ -315,7 +331,10 @@ public final class RaftNode {
     return leader != null && leader.isReady();
   }
 
-  /** Returns false while the replica is recovering or stopped: it then serves no read or stream. */
+  /**
+   * Returns false while the replica is recovering, suspended or stopped: it then serves no read or
+   * stream.
+   */
   public boolean isCurrent() {
     return state.isCurrent() && !notifier.isStopped();
   }
@@ -403,9 +422,9 @@ public final class RaftNode {
     if (HistoryEpochs.provesEntryOfEpoch(envelope.message())) {
       stop();
       state.host.onHistoryReplaced(envelope.term());
-    } else {
-      roles.markSuperseded(envelope.term());
-      notifier.notifyHost();
+    } else if (!(envelope.message() instanceof Message.TermReply)) {
+      // This log may be the last copy, so it stays until the reply shows an entry of that epoch.
+      state.sendMessage(envelope.senderId(), new Message.TermQuery());
     }
   }
 }

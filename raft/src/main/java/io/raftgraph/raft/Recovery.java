@@ -30,7 +30,7 @@ final class Recovery {
 
   /** Returns whether this replica may vote; if it is recovering, only toward unanimity. */
   boolean canVote() {
-    return state.isCurrent() || (termQueryFinished && !state.isSuperseded());
+    return !state.isSuspended() && (state.isCurrent() || termQueryFinished);
   }
 
   void startRecovery() {
@@ -119,7 +119,7 @@ final class Recovery {
     if (state.isJoining()) {
       voters.remove(state.nodeId);
     }
-    // The voters from before an override need not overlap with those after it.
+    // The voters from before a rebuild need not overlap with those after it.
     boolean knowsVotersOfEpoch =
         state.hasEntryOfEpoch()
             || replies.values().stream().anyMatch(HistoryEpochs::provesEntryOfEpoch);

@@ -22,10 +22,8 @@ final class ReplicaState {
   private HardState hardState;
   private long hardStatePosition;
   private long durablePosition;
-  private long withheldUntilPosition;
 
-  /** The highest term seen of a later epoch, or 0. */
-  private long supersedingTerm;
+  private boolean isSuspendedByHost;
 
   private boolean flushRequested;
 
@@ -56,30 +54,36 @@ final class ReplicaState {
   }
 
   boolean isCurrent() {
-    return !hardState.recovering() && !isSuperseded();
+    return !hardState.recovering() && !isSuspended();
+  }
+
+  boolean isRecovering() {
+    return hardState.recovering();
+  }
+
+  /** Returns whether the replica takes no part in its group. It keeps its log. */
+  boolean isSuspended() {
+    return isSuspendedByHost || isRebuilding();
+  }
+
+  boolean isRebuilding() {
+    return hardState.stage() == HardState.Stage.REBUILDING;
+  }
+
+  void setSuspended(boolean isSuspended) {
+    isSuspendedByHost = isSuspended;
+  }
+
+  /** Stores {@code term} and {@code stage} for the only voter of a rebuilt group. */
+  void persistRebuildStage(long term, HardState.Stage stage) {
+    persistHardState(new HardState(term, nodeId, false, stage));
   }
 
   /**
-   * Returns whether a later epoch exists. The replica then only queries its peers. It keeps its
-   * log, which may be the last copy, until one of them proves that it holds the new history.
-   */
-  boolean isSuperseded() {
-    return supersedingTerm > term();
-  }
-
-  void markSuperseded(long observedTerm) {
-    supersedingTerm = Math.max(supersedingTerm, observedTerm);
-  }
-
-  long getHighestSeenTerm() {
-    return Math.max(supersedingTerm, term());
-  }
-
-  /**
-   * Returns false if the log ends before the last override, which has replaced its configuration.
+   * Returns false if the log ends before the last rebuild, which has replaced its configuration.
    */
   boolean hasEntryOfEpoch() {
-    return HistoryEpochs.getHistoryNumber(log.lastTerm()) == HistoryEpochs.getHistoryNumber(term());
+    return HistoryEpochs.getEpoch(log.lastTerm()) == HistoryEpochs.getEpoch(term());
   }
 
   /** Returns the nodes from which a message has arrived. */
@@ -141,15 +145,8 @@ final class ReplicaState {
     return true;
   }
 
-  /** Drops all outgoing messages until the present hard state is durable. */
-  void withholdMessages() {
-    withheldUntilPosition = hardStatePosition;
-  }
-
   void sendMessage(int peerId, Message message) {
-    if (durablePosition < withheldUntilPosition) {
-      return;
-    }
+
     host.sendMessage(
         peerId, new Envelope(nodeId, incarnation, getPeerIncarnation(peerId), term(), message));
   }

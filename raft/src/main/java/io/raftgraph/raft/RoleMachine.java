@@ -228,17 +228,6 @@ final class RoleMachine {
     }
   }
 
-  void markSuperseded(long observedTerm) {
-    clearRole();
-    state.markSuperseded(observedTerm);
-  }
-
-  void forceLeadership(long knownTerm) {
-    clearRole();
-    HistoryEpochs.startNextEpoch(state, Math.max(knownTerm, state.getHighestSeenTerm()));
-    election.startVote();
-  }
-
   void finishRepair() {
     // After a repair that installed nothing, the next heartbeat paces the retry.
     if (repairing && follower != null && state.log.appliedIndex() > repairStartIndex) {
@@ -343,7 +332,7 @@ final class RoleMachine {
     }
   }
 
-  private void clearRole() {
+  void clearRole() {
     if (leader != null) {
       election.resetTimer();
     }

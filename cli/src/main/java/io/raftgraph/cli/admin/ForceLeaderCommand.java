@@ -3,14 +3,16 @@ package io.raftgraph.cli.admin;
 import io.raftgraph.cli.common.ClientOptions;
 import io.raftgraph.cli.common.OutputOptions;
 import io.raftgraph.client.RaftGraphClient;
-import io.raftgraph.protocol.RaftGraphException;
-import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ForceLeaderRequest;
 import io.raftgraph.protocol.v1.ForceLeaderResponse;
+import io.raftgraph.protocol.v1.LostGroup;
+import io.raftgraph.protocol.v1.RecoveryPlan;
 import io.raftgraph.protocol.v1.StatusResponse;
 import io.raftgraph.protocol.v1.StorageServiceGrpc;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -19,76 +21,87 @@ import picocli.CommandLine.Option;
 @Command(
     name = "force-leader",
     description = {
-      "Make one replica the only voter of a shard that has permanently lost its majority.",
-      "Saved writes that this replica lacks are lost, the shard's resume tokens become invalid, and other replicas discard their data when they return.",
+      "Continue with the reachable nodes after a majority of some replicas is permanently lost.",
+      "Every shard without a majority is rebuilt from its best remaining replica. Saved writes that this replica lacks are lost, and the shard's resume tokens become invalid. The unreachable nodes can return only with empty data directories.",
       ForceLeaderCommand.WARNING
     })
-public final class ForceLeaderCommand implements Runnable {
+public final class ForceLeaderCommand implements Callable<Integer> {
   static final String WARNING =
-      "The shard's other replicas must be stopped. A majority that is only cut off goes on serving the old history, and the writes that it saves are lost when the network heals.";
+      "The unreachable nodes must be stopped. A majority that is only cut off goes on serving as a separate cluster.";
+
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+
+  @Option(
+      names = "--accept-data-loss",
+      description = "Run the plan. Without it, the command only prints the plan and fails.")
+  boolean acceptDataLoss;
 
   @Option(
       names = "--shard",
-      required = true,
       split = ",",
       paramLabel = "N",
-      description = "The shards. The number of shards names the metadata group.")
+      description =
+          "Fail unless the first of these shards is lost. The number of shards names the metadata group.")
   List<Integer> shards = new ArrayList<>();
 
-  @Option(
-      names = "--node",
-      required = true,
-      paramLabel = "ID",
-      description = "The surviving node; choose the highest applied index in 'raftgraph status'.")
+  @Option(names = "--node", paramLabel = "ID", description = "Fail unless this node answers.")
   int nodeId;
 
-  @Option(names = "--accept-data-loss", required = true, description = "Confirm the override.")
-  boolean acceptDataLoss;
+  @Option(
+      names = "--wait",
+      paramLabel = "DURATION",
+      description = "How long to wait until the lost groups have leaders. Default: 1h.")
+  Duration waitTimeout = Duration.ofHours(1);
 
   @Mixin ClientOptions connection = new ClientOptions();
   @Mixin OutputOptions output = new OutputOptions();
 
   @Override
-  public void run() {
+  public Integer call() throws InterruptedException {
     output.getErrorWriter().println("warning: " + WARNING);
+    ForceLeaderRequest.Builder request =
+        ForceLeaderRequest.newBuilder().setNode(nodeId).setAcceptDataLoss(acceptDataLoss);
+    shards.stream().findFirst().ifPresent(request::setShard);
     try (RaftGraphClient client = connection.connect()) {
-      int skippedCount = 0;
-      for (int shard : shards) {
-        try {
-          overrideShard(client, shard);
-        } catch (RaftGraphException e) {
-          // An earlier run may have failed after this shard. Any other leader ends the command,
-          // because its node may also hold the remaining shards.
-          if (e.getCode() != ErrorCode.CONDITION_FAILED
-              || findLeader(client, shard) != nodeId
-              || ++skippedCount == shards.size()) {
-            throw e;
-          }
-          output.getErrorWriter().println("Skipped: " + e.getDetail().getMessage());
-        }
-      }
+      ForceLeaderResponse response =
+          client.call(StorageServiceGrpc.getForceLeaderMethod(), request.build(), CALL_TIMEOUT);
+      output.printMessage(response, response::getDescription);
+      return awaitLeaders(client, response.getPlan());
     }
   }
 
-  private void overrideShard(RaftGraphClient client, int shard) {
-    ForceLeaderResponse response =
-        client.call(
-            StorageServiceGrpc.getForceLeaderMethod(),
-            ForceLeaderRequest.newBuilder()
-                .setShard(shard)
-                .setNode(nodeId)
-                .setAcceptDataLoss(acceptDataLoss)
-                .build());
-    output.printMessage(
-        response,
-        () ->
-            "Node %d continues shard %d after index %d, in a new history."
-                .formatted(nodeId, shard, response.getLastIndex()));
-  }
-
-  private static int findLeader(RaftGraphClient client, int shard) {
-    StatusResponse status = client.getStatus();
-    return (shard < status.getShardsCount() ? status.getShards(shard) : status.getMetadataGroup())
-        .getLeader();
+  private int awaitLeaders(RaftGraphClient client, RecoveryPlan plan) throws InterruptedException {
+    long startNs = System.nanoTime();
+    while (true) {
+      StatusResponse status = client.getStatus();
+      List<Integer> pendingShards =
+          plan.getLostGroupsList().stream()
+              .map(LostGroup::getShard)
+              .filter(
+                  shard ->
+                      (shard < status.getShardsCount()
+                                  ? status.getShards(shard)
+                                  : status.getMetadataGroup())
+                              .getLeader()
+                          == 0)
+              .toList();
+      Duration elapsed = Duration.ofNanos(System.nanoTime() - startNs);
+      if (pendingShards.isEmpty()) {
+        output
+            .getErrorWriter()
+            .printf("All lost groups have leaders after %.1f s.%n", elapsed.toMillis() / 1e3);
+        return 0;
+      }
+      if (elapsed.compareTo(waitTimeout) >= 0) {
+        output
+            .getErrorWriter()
+            .printf(
+                "The shards %s have no leader yet. If another node has failed, restart it or repeat the command.%n",
+                pendingShards);
+        return 1;
+      }
+      Thread.sleep(POLL_INTERVAL);
+    }
   }
 }

@@ -47,12 +47,6 @@ public final class VerifyCommand implements Callable<Integer> {
   @Option(names = "--replicas-only", description = "Skip the comparison of edge halves.")
   boolean isReplicasOnly;
 
-  @Option(
-      names = "--repair-edges",
-      description =
-          "Make each mismatched in half equal to its out half, or delete it if there is none.")
-  boolean isRepair;
-
   @Mixin ClientOptions connection = new ClientOptions();
   @Mixin OutputOptions output = new OutputOptions();
 
@@ -61,10 +55,8 @@ public final class VerifyCommand implements Callable<Integer> {
     if (parallelism < 1 || parallelism > 256) {
       throw output.createUsageError("--parallel must be from 1 to 256");
     }
-    if (isReplicasOnly && isRepair) {
-      throw output.createUsageError("--repair-edges cannot be combined with --replicas-only");
-    }
-    VerifyReport report = new VerifyReport(isRepair);
+
+    VerifyReport report = new VerifyReport();
     try (RaftGraphClient client = connection.connect()) {
       int shardCount = client.getTopology().getShardCount();
       if (shards.stream().anyMatch(shard -> shard < 0 || shard >= shardCount)) {
@@ -108,8 +100,7 @@ public final class VerifyCommand implements Callable<Integer> {
   }
 
   private void verifyEdges(RaftGraphClient client, int shard, VerifyReport report) {
-    VerifyEdgesRequest.Builder request =
-        VerifyEdgesRequest.newBuilder().setShard(shard).setRepair(isRepair);
+    VerifyEdgesRequest.Builder request = VerifyEdgesRequest.newBuilder().setShard(shard);
     // Only its other half shows that a selected shard has lost a half.
     if (!isSelected(shard)) {
       request.addAllPeerShards(shards);

@@ -15,16 +15,12 @@ final class VerifyReport {
 
   private final List<String> problems = new ArrayList<>();
   private final List<String> exampleEdges = new ArrayList<>();
-  private final boolean isRepair;
+
   private long replicaCount;
   private long vertexCount;
   private long edgeCount;
   private long checkedHalfCount;
   private long mismatchCount;
-
-  VerifyReport(boolean isRepair) {
-    this.isRepair = isRepair;
-  }
 
   synchronized void addProblem(int shard, String description) {
     problems.add("shard " + shard + ": " + description);
@@ -61,7 +57,7 @@ final class VerifyReport {
   }
 
   synchronized boolean hasPassed() {
-    return problems.isEmpty() && (mismatchCount == 0 || isRepair);
+    return problems.isEmpty() && mismatchCount == 0;
   }
 
   synchronized Map<String, Object> toFields() {
@@ -80,9 +76,7 @@ final class VerifyReport {
   synchronized String toText() {
     List<String> lines = new ArrayList<>(problems);
     if (mismatchCount > 0) {
-      lines.add(
-          "%,d edge halves did not match (%s), for example:"
-              .formatted(mismatchCount, isRepair ? "repaired" : "--repair-edges repairs them"));
+      lines.add("%,d edge halves did not match, for example:".formatted(mismatchCount));
       exampleEdges.forEach(edge -> lines.add("  " + edge));
     }
     lines.add(

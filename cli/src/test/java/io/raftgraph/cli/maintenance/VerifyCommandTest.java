@@ -45,29 +45,15 @@ class VerifyCommandTest {
     assertThat(report.get("example_edges"))
         .hasSize(2)
         .allMatch(edge -> edge.asText().contains("lost"));
-    assertThat(pageRequests)
-        .extracting(VerifyEdgesRequest::getRepair)
-        .containsExactly(false, false);
+    assertThat(pageRequests).hasSize(2);
   }
 
   @Test
-  void textReportNamesTheEdgesAndTheRepairOption() {
+  void textReportNamesTheEdges() {
     assertThat(runVerify("--shard=0")).as("%s", output).isEqualTo(1);
 
     assertThat(output.toString())
-        .contains(
-            "2 edge halves did not match (--repair-edges repairs them)",
-            "lost-1",
-            "lost-2",
-            "FAILED");
-  }
-
-  @Test
-  void repairEdgesRequestsTheRepairOfEveryPageAndPasses() {
-    assertThat(runVerify("--repair-edges")).as("%s", output).isZero();
-
-    assertThat(output.toString()).contains("2 edge halves did not match (repaired)", "Passed");
-    assertThat(pageRequests).extracting(VerifyEdgesRequest::getRepair).containsExactly(true, true);
+        .contains("2 edge halves did not match", "lost-1", "lost-2", "FAILED");
   }
 
   private int runVerify(String option) {

@@ -7,7 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class VerifyReportTest {
-  private final VerifyReport report = new VerifyReport(true);
+  private final VerifyReport report = new VerifyReport();
 
   @Test
   void differingDigestFailsAndNamesItsNode() {

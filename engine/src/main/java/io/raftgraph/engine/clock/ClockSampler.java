@@ -70,7 +70,7 @@ final class ClockSampler {
 
   private void requestSamples() {
     Topology topology = loop.getTopology();
-    // A node whose peers are all down may still lead: with one replica, or after an override.
+    // A node whose peers are all down may still lead: with one replica, or after a rebuild.
     boolean hasNoPeer =
         !clock.isSynchronized() && loop.getNowNs() - startNs > FIRST_SAMPLE_TIMEOUT_NS;
     if (topology.getClusterMap().getNodesCount() == 1) {

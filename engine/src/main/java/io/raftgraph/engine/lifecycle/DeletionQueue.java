@@ -21,7 +21,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -111,13 +110,6 @@ final class DeletionQueue implements SystemValueListener {
     return suspendedBytes;
   }
 
-  Set<String> getSuspendedKeys() {
-    return suspendedKeysByShard.values().stream()
-        .flatMap(List::stream)
-        .map(SuspendedKey::key)
-        .collect(Collectors.toSet());
-  }
-
   void blockShards(BitSet shards) {
     for (int shard : shards.stream().toArray()) {
       if (shard != leader.getShard() && !isBlocked(shard)) {
@@ -163,7 +155,7 @@ final class DeletionQueue implements SystemValueListener {
             Deletions.DELETE_BATCH,
             loop.getNowNs() + Deletions.STEP_TIMEOUT_NS,
             ShardCall.of(
-                Deletions.createHeaderWriter(leader, shard),
+                _ -> {},
                 _ -> unblockShard(shard),
                 _ -> loop.schedule(RETRY_DELAY_NS, () -> probeShard(shard))));
   }

@@ -153,11 +153,7 @@ final class DeletionTask {
   }
 
   private void sendBatch(int sourceShard, EdgeDeleteBatch batch) {
-    ShardCall call =
-        ShardCall.of(
-            Deletions.createHeaderWriter(leader, sourceShard).andThen(batch::writeTo),
-            _ -> onCallEnded(false),
-            _ -> onCallEnded(true));
+    ShardCall call = ShardCall.of(batch::writeTo, _ -> onCallEnded(false), _ -> onCallEnded(true));
     loop.getCalls()
         .callLeader(
             sourceShard, Deletions.DELETE_BATCH, loop.getNowNs() + Deletions.STEP_TIMEOUT_NS, call);

@@ -14,27 +14,19 @@ import io.raftgraph.graph.mutation.MutationView;
 import io.raftgraph.graph.outcome.RequestKey;
 import io.raftgraph.graph.state.Deletion;
 import io.raftgraph.graph.state.MutationSummary;
-import io.raftgraph.graph.state.OverrideState;
 import io.raftgraph.graph.state.SelectedEdgeCursor;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.v1.DeleteEdges;
 import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.protocol.wire.WireReader;
-import io.raftgraph.protocol.wire.WireWriter;
-import io.raftgraph.raft.HistoryEpochs;
 import java.util.BitSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 
 /** One loop's part in {@code delete_vertex} and {@code delete_edges}. */
 public final class Deletions {
-  /**
-   * Request: the deleting shard, whether its own repair is pending, the last epoch of the receiver
-   * that it has repaired, and an {@link EdgeDeleteBatch}. The empty reply follows when both halves
-   * are saved.
-   */
+  /** Request: an {@link EdgeDeleteBatch}. The empty reply follows when both halves are saved. */
   static final MessageType DELETE_BATCH = new MessageType(62);
 
   /** The timeout of a {@link #DELETE_BATCH} call. */
@@ -80,11 +72,6 @@ public final class Deletions {
         && vertices.stream().noneMatch(vertex -> hasBlockedNeighbor(leader, queue, vertex));
   }
 
-  /** Returns the system value keys of the deletions that wait for a blocked shard. */
-  public Set<String> getSuspendedKeys(Replica leader) {
-    return queues.get(leader).getSuspendedKeys();
-  }
-
   /** Reads only the first edges, which are spread over the shards like the others. */
   private static boolean hasBlockedNeighbor(Replica leader, DeletionQueue queue, Slice vertex) {
     SelectedEdgeCursor cursor =
@@ -102,33 +89,12 @@ public final class Deletions {
     return false;
   }
 
-  /**
-   * Returns the writer of what precedes the edges in a {@link #DELETE_BATCH} from {@code leader}.
-   */
-  static Consumer<WireWriter> createHeaderWriter(Replica leader, int sourceShard) {
-    OverrideState overrides = leader.getEvaluator().getOverrideState();
-    boolean isRepairPending = overrides.isRepairPending();
-    int repairedEpoch = overrides.getRepairedEpoch(sourceShard);
-    return request ->
-        request
-            .writeVarint(leader.getShard())
-            .writeBoolean(isRepairPending)
-            .writeVarint(repairedEpoch);
-  }
-
   static TaskGuard createGuard(Replica leader) {
     return new TaskGuard(leader, "a stepwise delete");
   }
 
   private void deleteBatch(Replica leader, Caller caller, WireReader request) {
-    boolean hasInHalves = request.readVarint32() != leader.getShard();
-    boolean isRepairPending = request.readBoolean();
-    int repairedEpoch = request.readVarint32();
-    boolean mayHalvesDiffer =
-        hasInHalves
-            && (isRepairPending
-                || HistoryEpochs.needsRepair(
-                    leader.getEvaluator().getOverrideState().getEpoch(), repairedEpoch));
+
     WireReader copy = new WireReader(request.array(), request.position(), request.remaining());
     BitSet targets =
         MutationSummary.read(copy, new MutationView(), leader.getState()).targetShards();
@@ -136,8 +102,7 @@ public final class Deletions {
     MirrorSender sender = mirrors.getSender(leader);
     long deadlineNs = leader.getLoop().getNowNs() + STEP_TIMEOUT_NS;
     if (!createGuard(leader)
-        .runStep(
-            () -> leader.getEvaluator().deleteEdgesAtVersions(request, mayHalvesDiffer), caller)) {
+        .runStep(() -> leader.getEvaluator().deleteEdgesAtVersions(request), caller)) {
       return;
     }
     LeaderCalls.awaitCommit(

@@ -55,9 +55,8 @@ final class MapEditor {
   }
 
   /**
-   * Raises the versions in {@code map} into {@code epoch} of the metadata group, like terms. The
-   * map then supersedes those of replaced histories, which returning nodes may hold with equal or
-   * higher versions.
+   * Raises the versions in {@code map} into the {@code epoch} of a recovery plan, like terms. The
+   * map then supersedes every earlier one, including those that a lost metadata group had assigned.
    */
   static ClusterMap advanceToEpoch(ClusterMap map, int epoch) {
     long version = HistoryEpochs.getFirstTerm(epoch);

@@ -6,6 +6,7 @@ import io.raftgraph.engine.runtime.Caller;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.PeerHealth;
+import io.raftgraph.engine.runtime.RecoveryPlans;
 import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
@@ -19,7 +20,6 @@ import io.raftgraph.protocol.v1.MembershipChange;
 import io.raftgraph.protocol.v1.ShardPlacement;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
-import io.raftgraph.raft.HistoryEpochs;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -76,10 +76,6 @@ final class MembershipController {
     replica.awaitWritable(
         Waiter.of(
             () -> {
-              if (isReplaced(replica)) {
-                caller.redirect();
-                return;
-              }
               SystemValue lastChange = replica.getEvaluator().getSystemValue(LAST_CHANGE_KEY);
               if (expectedVersion != (lastChange == null ? 0 : lastChange.version())) {
                 // The caller retries at once, and reads the other change only after its commit.
@@ -164,15 +160,9 @@ final class MembershipController {
 
   private void editIfLeading(Consumer<MapEditor> edit) {
     Replica replica = announcer.getLeaderReplica();
-    if (replica != null && replica.getRaft().canPropose() && !isReplaced(replica)) {
+    if (replica != null && replica.getRaft().canPropose()) {
       editMap(replica, edit);
     }
-  }
-
-  /** Returns whether the node's map comes from an override that {@code replica} has not seen. */
-  private boolean isReplaced(Replica replica) {
-    return HistoryEpochs.getEpoch(loop.getTopology().getClusterMap().getVersion())
-        > HistoryEpochs.getEpoch(replica.getTerm());
   }
 
   private ClusterMap editMap(Replica replica, Consumer<MapEditor> edit) {
@@ -182,7 +172,7 @@ final class MembershipController {
             evaluator.getSystemValue(MetadataImage.CLUSTER_MAP_KEY),
             loop.getTopology().getClusterMap());
     MapEditor editor =
-        new MapEditor(MapEditor.advanceToEpoch(current, HistoryEpochs.getEpoch(replica.getTerm())));
+        new MapEditor(MapEditor.advanceToEpoch(current, RecoveryPlans.getPlan(current).getEpoch()));
     edit.accept(editor);
     ClusterMap edited = editor.build();
     if (edited.getVersion() != current.getVersion()) {

@@ -123,8 +123,8 @@ final class MoveExecutor implements ReplicaListener {
     }
     List<Integer> nonVoters =
         placement.getNodesList().stream().filter(nodeId -> !configuration.isVoter(nodeId)).toList();
-    // A replaced node is first demoted. Several learners, or one during the exchange, are from an
-    // override.
+    // A replaced node is first demoted. Several learners, or one during the exchange, are from a
+    // rebuild.
     boolean isDemoted = nonVoters.size() == 1 && configuration.exchangedVoters().isEmpty();
     return nonVoters.stream()
         .filter(nodeId -> isDemoted || !configuration.isMember(nodeId))
@@ -182,7 +182,7 @@ final class MoveExecutor implements ReplicaListener {
       mayRemove = true;
     } else {
       // A swap keeps the number of voters, so it need not wait for the other members, which may be
-      // dead learners after an override.
+      // dead learners after a rebuild.
       boolean isSwap =
           raft.configuration().voters().stream()
               .allMatch(
@@ -202,7 +202,7 @@ final class MoveExecutor implements ReplicaListener {
     RaftNode raft = leader.getRaft();
     int leavingNode = placement.getLeavingNode();
     if (!historyCheck.isConfirmed(leader.getShard(), placement)) {
-      // An override may have made it a learner, and the move may take long.
+      // A rebuild may have made it a learner, and the move may take long.
       raft.promoteLearner(leavingNode);
       return false;
     }

@@ -5,6 +5,7 @@ import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Node;
 import io.raftgraph.engine.shard.NodeReplicas;
 import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.protocol.v1.RecoveryPlan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -31,7 +32,7 @@ public final class ControlPlane {
     sync.monitorStores(() -> node.broadcast(loop -> logBarriers(replicas.get(loop).getAll())));
     announcer = new VersionAnnouncer(controlLoop, sync);
     replicas.get(controlLoop).addListener(announcer);
-    MetadataRecovery.install(replicas.get(controlLoop), getStore(controlLoop));
+
     node.addProblemSource(
         () ->
             announcer.getLeaderReplica() == null
@@ -48,12 +49,26 @@ public final class ControlPlane {
   }
 
   /**
-   * Returns whether the cache has reached {@code version}, and otherwise fetches it from {@code
-   * nodeId}. Called on the control loop.
+   * Updates the cache from {@code nodeId} if it is older than {@code version}. Called on the
+   * control loop.
    */
-  public boolean pollCache(int nodeId, long version) {
+  public void pollCache(int nodeId, long version) {
     sync.onVersionAnnounced(nodeId, version);
-    return sync.hasVersion(version);
+  }
+
+  /**
+   * Returns the version that {@link #pollCache} gets from this node. Called on the control loop.
+   */
+  public long getOfferedVersion() {
+    return sync.getOfferedVersion();
+  }
+
+  /**
+   * Stores {@code plans} in the node's map, and then runs the last. Called on the control loop, and
+   * again if the map does not change.
+   */
+  public void adoptPlans(List<RecoveryPlan> plans) {
+    sync.adoptPlans(plans);
   }
 
   /** Returns the announcer, which the control loop owns. */

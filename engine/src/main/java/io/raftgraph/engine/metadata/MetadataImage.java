@@ -1,5 +1,6 @@
 package io.raftgraph.engine.metadata;
 
+import io.raftgraph.engine.runtime.RecoveryPlans;
 import io.raftgraph.engine.shard.SystemValueCalls;
 import io.raftgraph.graph.state.SystemValue;
 import io.raftgraph.protocol.v1.ClusterMap;
@@ -33,6 +34,11 @@ public record MetadataImage(
   private static final List<String> PATHS = List.of("metadata", "metadata.copy");
 
   private static final int FORMAT_VERSION = 1;
+
+  /** Returns the epoch of the metadata group in which {@code version} was assigned. */
+  public static int getEpoch(long version) {
+    return (int) (version >>> MetadataSync.EPOCH_SHIFT);
+  }
 
   public static MetadataImage of(ClusterMap clusterMap) {
     return new MetadataImage(0, clusterMap, new TreeMap<>());
@@ -70,13 +76,15 @@ public record MetadataImage(
   }
 
   /**
-   * Returns the newer of the map that {@code value} holds and {@code cachedMap}. An operator's
-   * override can make the former older.
+   * Returns the newer of the map that {@code value} holds and {@code cachedMap}, with the recovery
+   * plans of the latter.
    */
   public static ClusterMap decodeMap(@Nullable SystemValue value, ClusterMap cachedMap) {
     ClusterMap map =
         value == null ? cachedMap : new WireReader(value.bytes()).readMessage(ClusterMap.parser());
-    return map.getVersion() < cachedMap.getVersion() ? cachedMap : map;
+    return map.getVersion() < cachedMap.getVersion()
+        ? cachedMap
+        : RecoveryPlans.applyPlans(map, cachedMap.getRecoveryPlansList());
   }
 
   private static MetadataImage decode(WireReader input, int nodeId) {

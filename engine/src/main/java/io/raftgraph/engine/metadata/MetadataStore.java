@@ -6,6 +6,7 @@ import io.raftgraph.graph.state.SystemValue;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -22,6 +23,7 @@ public final class MetadataStore {
   private final EngineLoop loop;
   private final List<Runnable> listeners = new ArrayList<>();
   private MetadataImage image;
+  private Map<String, byte[]> configuredValues = Map.of();
 
   MetadataStore(EngineLoop loop, MetadataImage image) {
     this.loop = loop;
@@ -48,6 +50,17 @@ public final class MetadataStore {
   /** Returns the {@link MetadataImage#version} of the cache. */
   public long getVersion() {
     return image.version();
+  }
+
+  /**
+   * Sets the values that the node's configuration supplies unless they are stored, for a rebuild.
+   */
+  public void setConfiguredValues(Map<String, byte[]> values) {
+    configuredValues = values;
+  }
+
+  public Map<String, byte[]> getConfiguredValues() {
+    return configuredValues;
   }
 
   /** Runs {@code listener} on this loop after each change of the cache. */

@@ -6,6 +6,7 @@ import io.raftgraph.engine.runtime.Caller;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.Platform;
+import io.raftgraph.engine.runtime.RecoveryPlans;
 import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
@@ -13,6 +14,7 @@ import io.raftgraph.engine.shard.SystemValueCalls;
 import io.raftgraph.graph.state.SystemValue;
 import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.protocol.v1.NodeInfo;
+import io.raftgraph.protocol.v1.RecoveryPlan;
 import io.raftgraph.protocol.v1.ShardPlacement;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
@@ -26,6 +28,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,8 +50,8 @@ final class MetadataSync {
   private final List<MetadataStore> storesByLoop;
   private MetadataImage image;
 
-  /** The last fetched version that was not adopted, because it lacks values of this cache. */
-  private long deferredVersion;
+  /** The recovery plans that the image has or is about to get. */
+  private List<RecoveryPlan> plans;
 
   private long announcedVersion;
   private int announcingNode;
@@ -62,14 +65,15 @@ final class MetadataSync {
     this.storesByLoop = storesByLoop;
     this.loop = loop;
     this.image = image;
+    this.plans = image.clusterMap().getRecoveryPlansList();
     loop.getCalls().register(FETCH, this::onFetch);
     loop.getMessenger()
         .register(CACHED_VERSION, (nodeId, _, _, body) -> onCachedVersion(nodeId, body.readLong()));
   }
 
   /**
-   * Returns the version of the values that the metadata replica holds. It also rises across an
-   * operator's override.
+   * Returns the version of the values that the metadata replica holds. It also rises across a
+   * rebuild.
    */
   static long getVersion(Replica replica) {
     return ((long) HistoryEpochs.getEpoch(replica.getAppliedState().getTerm()) << EPOCH_SHIFT)
@@ -91,9 +95,37 @@ final class MetadataSync {
         });
   }
 
-  /** Returns false while the cache is older than {@code version} and not waiting for a merge. */
-  boolean hasVersion(long version) {
-    return Math.max(image.version(), deferredVersion) >= version;
+  /** Returns the version of the values that this node gives to others. */
+  long getOfferedVersion() {
+    Replica replica = findNewerReplica();
+    return replica == null ? image.version() : getVersion(replica);
+  }
+
+  /**
+   * Stores the image with {@code newPlans}, and then publishes it. Must be repeated after a
+   * failure.
+   */
+  void adoptPlans(List<RecoveryPlan> newPlans) {
+    plans = newPlans;
+    fetchIfOutdated();
+  }
+
+  /**
+   * Returns the local replica if its values are newer than the cache, and from no unfinished
+   * rebuild.
+   */
+  private @Nullable Replica findNewerReplica() {
+    Replica replica = replicas.get(loop.getTopology().getMetadataShard());
+    if (replica == null || getVersion(replica) <= image.version()) {
+      return null;
+    }
+    // A replica that is copying a new epoch can hold entries that the old one replaced at the same
+    // version.
+    long epoch = getVersion(replica) >>> EPOCH_SHIFT;
+    return epoch == HistoryEpochs.getEpoch(replica.getTerm())
+            && (replica.isCurrent() || epoch == image.version() >>> EPOCH_SHIFT)
+        ? replica
+        : null;
   }
 
   void onVersionAnnounced(int nodeId, long version) {
@@ -122,7 +154,7 @@ final class MetadataSync {
 
   private void onCachedVersion(int nodeId, long version) {
     if (version < image.version()) {
-      // No leader informs a node that an override has dropped from the map, so it would keep its
+      // No leader informs a node that a rebuild has dropped from the map, so it would keep its
       // replicas.
       loop.getMessenger()
           .sendToShard(nodeId, loop.getTopology().getMetadataShard(), CACHED_VERSION)
@@ -133,6 +165,14 @@ final class MetadataSync {
   }
 
   private void fetchIfOutdated() {
+    if (!isUpdating && plans.size() > image.clusterMap().getRecoveryPlansCount()) {
+      isUpdating = true;
+      storeImage(
+          new MetadataImage(
+              image.version(),
+              RecoveryPlans.applyPlans(image.clusterMap(), plans),
+              image.values()));
+    }
     if (isUpdating || announcedVersion <= image.version()) {
       return;
     }
@@ -156,17 +196,10 @@ final class MetadataSync {
    * hold.
    */
   private void onFetch(Caller caller, WireReader request) {
-    Replica replica = replicas.get(caller.getShard());
-    long version = image.version();
-    Map<String, SystemValue> values = image.values();
-    // A replica that is copying a new history can hold entries that the old one replaced at the
-    // same version.
-    if (replica != null
-        && getVersion(replica) > version
-        && getVersion(replica) >>> EPOCH_SHIFT == HistoryEpochs.getEpoch(replica.getTerm())) {
-      version = getVersion(replica);
-      values = replica.getState().listSystemValues("");
-    }
+    Replica replica = findNewerReplica();
+    long version = getOfferedVersion();
+    Map<String, SystemValue> values =
+        replica == null ? image.values() : replica.getState().listSystemValues("");
     boolean isSameEpoch = request.readLong() >>> EPOCH_SHIFT == version >>> EPOCH_SHIFT;
     long knownValueVersion = isSameEpoch ? request.readLong() : 0;
     Map<String, SystemValue> changedValues = new TreeMap<>();
@@ -197,23 +230,7 @@ final class MetadataSync {
     }
     ClusterMap map =
         MetadataImage.decodeMap(values.get(MetadataImage.CLUSTER_MAP_KEY), image.clusterMap());
-    int epoch = (int) (version >>> EPOCH_SHIFT);
-    if (epoch == image.version() >>> EPOCH_SHIFT
-        || MetadataRecovery.includesValues(epoch, values, image.values())) {
-      storeImage(new MetadataImage(version, map, values));
-      return;
-    }
-
-    // This cache may be the last copy of a change that an override has lost. The next announcement
-    // repeats the fetch. The map is adopted now, since the group may need this node to elect.
-    MetadataRecovery.offerValues(loop, image.values());
-    deferredVersion = version;
-    announcedVersion = 0;
-    if (map.equals(image.clusterMap())) {
-      isUpdating = false;
-    } else {
-      storeImage(new MetadataImage(image.version(), map, image.values()));
-    }
+    storeImage(new MetadataImage(version, map, values));
   }
 
   private void storeImage(MetadataImage newImage) {
@@ -229,7 +246,9 @@ final class MetadataSync {
         failure -> {
           isStoring = false;
           LOG.warn("Cannot store the metadata cache: {}", failure.getMessage());
-          if (assignsNewReplica(newImage.clusterMap())) {
+          if (assignsNewReplica(newImage.clusterMap())
+              || RecoveryPlans.getPlanId(newImage.clusterMap())
+                  != RecoveryPlans.getPlanId(image.clusterMap())) {
             isUpdating = false;
           } else {
             publish(newImage);

@@ -9,14 +9,14 @@ import io.raftgraph.protocol.wire.WireWriter;
 import java.util.List;
 
 /**
- * The TTLs that an override of the metadata group has suspended. The lost history may have removed
- * or raised any TTL, and a delete is irreversible. The stored value is a TTL of 0, followed by the
+ * The TTLs that a rebuild of the metadata group has suspended. The lost history may have removed or
+ * raised any TTL, and a delete is irreversible. The stored value is a TTL of 0, followed by the
  * former TTL; setting or removing the TTL replaces it.
  */
-final class SuspendedTtls {
+public final class SuspendedTtls {
   private SuspendedTtls() {}
 
-  static byte[] suspendTtl(byte[] value) {
+  public static byte[] suspendTtl(byte[] value) {
     long ttlMs = new WireReader(value).readLong();
     return ttlMs == 0 ? value : new WireWriter().writeLong(0).writeLong(ttlMs).toByteArray();
   }
@@ -33,7 +33,7 @@ final class SuspendedTtls {
     return Problem.newBuilder()
         .setSeverity(Problem.Severity.WARNING)
         .setDescription(
-            "The TTL of edge label '%s' (%s) is suspended: an override of the metadata group may have lost a change of it."
+            "The TTL of edge label '%s' (%s) is suspended: `admin force-leader` may have lost a change of it."
                 .formatted(
                     TextFormat.escapeBytes(ByteString.copyFromUtf8(label)),
                     Setting.formatDuration(

@@ -3,9 +3,6 @@ package io.raftgraph.engine.mirror;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.shard.Replica;
-import io.raftgraph.protocol.wire.WireReader;
-import io.raftgraph.raft.HistoryEpochs;
-import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
@@ -28,31 +25,23 @@ public final class InboundFlush {
 
   private record Wait(long number, long deadlineNs, Consumer<BitSet> onEnded) {}
 
-  /** Runs once the waits through {@code lastNumber} have ended. */
-  private record Barrier(long lastNumber, Runnable onReached) {}
-
   private final EngineLoop loop;
   private final int shard;
-  private final int epoch;
-  private final PeerHistories histories;
 
   /** By source shard: the last wait that began before an answered call. */
   private final long[] flushedNumbers;
 
   private final BitSet callingSources = new BitSet();
   private final BitSet backloggedSources = new BitSet();
-  private final BitSet repairingSources = new BitSet();
-  private final BitSet unrepairedSources = new BitSet();
-  private final SequencedSet<Wait> waits = new LinkedHashSet<>();
-  private final ArrayDeque<Barrier> barriers = new ArrayDeque<>();
-  private long lastNumber;
-  private boolean isClosed;
 
-  public InboundFlush(Replica leader, PeerHistories histories) {
-    this.histories = histories;
+  private final SequencedSet<Wait> waits = new LinkedHashSet<>();
+
+  private long lastNumber;
+
+  public InboundFlush(Replica leader) {
     loop = leader.getLoop();
     shard = leader.getShard();
-    epoch = leader.getEvaluator().getOverrideState().getEpoch();
+
     flushedNumbers = new long[leader.getState().getShardCount()];
     flushedNumbers[shard] = Long.MAX_VALUE;
   }
@@ -71,51 +60,6 @@ public final class InboundFlush {
     }
   }
 
-  /**
-   * Runs {@code onFlushed} once {@code source} has confirmed that its mirrors are saved here, and
-   * all waits that began before that have ended. Has no timeout; the end of the term may drop it.
-   */
-  public void awaitSource(int source, Runnable onFlushed) {
-    if (isClosed) {
-      return;
-    }
-    callFlush(
-        source,
-        true,
-        _ -> {
-          barriers.add(new Barrier(lastNumber, onFlushed));
-          runReachedBarriers();
-        },
-        () -> loop.schedule(TIMEOUT_NS, () -> awaitSource(source, onFlushed)));
-  }
-
-  void close() {
-    isClosed = true;
-  }
-
-  /**
-   * Returns whether a source has answered that it may still restore in halves that an override
-   * lost.
-   */
-  public boolean hasRepairingSource() {
-    return !repairingSources.isEmpty();
-  }
-
-  /**
-   * Returns the sources that have answered, and whose in halves may be of writes that they have
-   * lost.
-   */
-  public BitSet getUnrepairedSources() {
-    return (BitSet) unrepairedSources.clone();
-  }
-
-  /**
-   * Updates {@link PeerHistories} with the history of the leader of {@code source}, if it answers.
-   */
-  public void queryHistory(int source) {
-    callFlush(source, false, _ -> {}, () -> {});
-  }
-
   private void callSource(int source) {
     long number = lastNumber;
     if (waits.isEmpty() || callingSources.get(source) || flushedNumbers[source] >= number) {
@@ -127,38 +71,17 @@ public final class InboundFlush {
 
   private void sendCall(int source, long number, boolean awaitsBacklog) {
     backloggedSources.set(source, awaitsBacklog);
-    callFlush(
-        source,
-        awaitsBacklog,
-        reply -> {
-          unrepairedSources.set(source, !isClosed && histories.isRepairPending(source));
-          repairingSources.set(
-              source,
-              HistoryEpochs.needsRepair(epoch, reply.readVarint32())
-                  || (unrepairedSources.get(source) && histories.hasSwitched(source)));
-          if (reply.readBoolean()) {
-            onCallEnded(source, number);
-          } else {
-            sendCall(source, number, true);
-          }
-        },
-        () -> {
-          repairingSources.clear(source);
-          unrepairedSources.clear(source);
-          loop.schedule(RETRY_DELAY_NS, () -> onCallEnded(source, flushedNumbers[source]));
-        });
-  }
-
-  private void callFlush(
-      int source, boolean awaitsBacklog, Consumer<WireReader> onReply, Runnable onFailure) {
     ShardCall call =
         ShardCall.of(
             request -> request.writeVarint(shard).writeBoolean(awaitsBacklog),
             reply -> {
-              histories.observeLeader(source, reply.readVarint(), reply.readVarint());
-              onReply.accept(reply);
+              if (reply.readBoolean()) {
+                onCallEnded(source, number);
+              } else {
+                sendCall(source, number, true);
+              }
             },
-            _ -> onFailure.run());
+            _ -> loop.schedule(RETRY_DELAY_NS, () -> onCallEnded(source, flushedNumbers[source])));
     long deadlineNs = loop.getNowNs() + (awaitsBacklog ? BACKLOG_TIMEOUT_NS : TIMEOUT_NS);
     loop.getCalls().callLeader(source, Mirrors.FLUSH_MIRRORS, deadlineNs, call);
   }
@@ -186,14 +109,6 @@ public final class InboundFlush {
   private void endWait(Wait wait) {
     if (waits.remove(wait)) {
       wait.onEnded.accept(findUnflushedSources(wait));
-      runReachedBarriers();
-    }
-  }
-
-  private void runReachedBarriers() {
-    while (!barriers.isEmpty()
-        && (waits.isEmpty() || waits.getFirst().number > barriers.getFirst().lastNumber)) {
-      barriers.removeFirst().onReached.run();
     }
   }
 

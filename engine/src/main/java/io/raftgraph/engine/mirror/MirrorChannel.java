@@ -7,7 +7,6 @@ import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.graph.state.MirrorBatchHeader;
 import io.raftgraph.graph.state.MirrorLink;
 import io.raftgraph.graph.state.MirrorLink.OutboxPosition;
-import io.raftgraph.graph.state.MirrorTerms;
 import io.raftgraph.graph.state.UnsavedDeletes;
 import io.raftgraph.protocol.v1.DeleteEdges;
 import io.raftgraph.protocol.v1.ErrorDetail;
@@ -35,8 +34,7 @@ final class MirrorChannel {
   private final EngineLoop loop;
   private final int targetShard;
   private final MirrorLink link;
-  private final MirrorTerms terms;
-  private final PeerHistories histories;
+
   private final UnsavedDeletes unsavedDeletes;
   private final ArrayDeque<Batch> batches = new ArrayDeque<>();
   private final ArrayDeque<Wait> waits = new ArrayDeque<>();
@@ -45,14 +43,7 @@ final class MirrorChannel {
   private long acknowledgedIndex;
   private boolean isRetryScheduled;
 
-  MirrorChannel(
-      MirrorSender sender,
-      Replica replica,
-      MirrorTerms terms,
-      PeerHistories histories,
-      int targetShard) {
-    this.histories = histories;
-    this.terms = terms;
+  MirrorChannel(MirrorSender sender, Replica replica, int targetShard) {
     this.sender = sender;
     this.replica = replica;
     this.loop = replica.getLoop();
@@ -76,9 +67,7 @@ final class MirrorChannel {
    * mirror.
    */
   long getPeerIndex() {
-    return histories.hasSwitched(targetShard)
-        ? histories.getPosition(targetShard)
-        : Math.max(acknowledgedIndex, link.getPeerIndex());
+    return Math.max(acknowledgedIndex, link.getPeerIndex());
   }
 
   /** Notifies {@code barrier} when the present tail is acknowledged; false if it already is. */
@@ -91,12 +80,7 @@ final class MirrorChannel {
     while (sent.version() < link.getTailVersion()
         && batches.size() < MAX_BATCHES_IN_FLIGHT
         && !isRetryScheduled) {
-      MirrorTerms.Term term = terms.findTermAfter(link, sent);
-      if (!batches.isEmpty() && batches.getLast().term != term.number()) {
-        // The target detects a gap only within one term.
-        return;
-      }
-      Batch batch = new Batch(term);
+      Batch batch = new Batch();
       batches.add(batch);
       sent = batch.end;
       loop.getCalls()
@@ -113,7 +97,6 @@ final class MirrorChannel {
       replica
           .getEvaluator()
           .recordMirrorProgress(targetShard, acknowledged.version(), acknowledgedIndex);
-      histories.logPosition(targetShard);
     }
     return link.getTrimmedVersion() == link.getTailVersion();
   }
@@ -150,20 +133,13 @@ final class MirrorChannel {
 
   private final class Batch extends ShardCall {
     private final OutboxPosition start = sent;
-    private final OutboxPosition end;
-    private final long term;
-
-    Batch(MirrorTerms.Term term) {
-      this.term = term.number();
-      end = link.advancePosition(start, term.lastVersion(), BATCH_BYTES);
-    }
+    private final OutboxPosition end = link.advancePosition(start, Long.MAX_VALUE, BATCH_BYTES);
 
     @Override
     protected void writeRequest(WireWriter output) {
       new MirrorBatchHeader(
               replica.getShard(),
-              HistoryEpochs.getHistoryNumber(replica.getTerm()),
-              term,
+              HistoryEpochs.getEpoch(replica.getTerm()),
               BookmarkPositions.getAppliedPosition(replica),
               start.version(),
               start.version() == acknowledged.version())
@@ -173,9 +149,9 @@ final class MirrorChannel {
 
     @Override
     protected void onReply(WireReader reply) {
-      long historyNumber = reply.readVarint();
+
       long position = reply.readVarint();
-      histories.observeLeader(targetShard, historyNumber, position);
+
       if (reply.readBoolean()) {
         acknowledge(this, position);
       } else {

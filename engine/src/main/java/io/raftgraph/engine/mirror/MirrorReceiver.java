@@ -1,14 +1,12 @@
 package io.raftgraph.engine.mirror;
 
 import io.raftgraph.engine.runtime.Caller;
+import io.raftgraph.engine.shard.BookmarkPositions;
 import io.raftgraph.engine.shard.LeaderCalls;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Waiter;
-import io.raftgraph.graph.state.Evaluator;
 import io.raftgraph.graph.state.MirrorBatchHeader;
-import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.wire.WireReader;
-import io.raftgraph.raft.HistoryEpochs;
 import java.util.ArrayDeque;
 
 /**
@@ -26,13 +24,12 @@ final class MirrorReceiver {
   private record WaitingBatch(Caller caller, WireReader request) {}
 
   private final Replica leader;
-  private final Mirrors mirrors;
+
   private final ArrayDeque<WaitingBatch> waitingBatches = new ArrayDeque<>();
   private int waitingBytes;
   private boolean isReleaseScheduled;
 
-  MirrorReceiver(Replica leader, Mirrors mirrors) {
-    this.mirrors = mirrors;
+  MirrorReceiver(Replica leader) {
     this.leader = leader;
   }
 
@@ -74,33 +71,15 @@ final class MirrorReceiver {
 
   /** Applies no admission control: two shards with full outboxes would deadlock. */
   private void acceptBatch(Replica leader, Caller caller, WireReader request) {
-    MirrorBatchHeader header = MirrorBatchHeader.decode(request);
-    long sourceTerm = leader.getLoop().getTopology().getLeaderTerm(header.sourceShard());
-    if (header.sourceEpoch() < HistoryEpochs.getHistoryNumber(sourceTerm)) {
-      // The repair of half edges may already have passed these edges.
-      caller.fail(
-          ErrorCode.UNAVAILABLE,
-          "an override has replaced epoch %d of shard %d"
-              .formatted(header.sourceEpoch(), header.sourceShard()));
-      return;
-    }
-
-    Evaluator evaluator = leader.getEvaluator();
-    long senderEpoch = evaluator.getMirrorSenderEpoch(header.sourceShard());
-    if (header.sourceEpoch() < senderEpoch
-        && HistoryEpochs.areConcurrent(
-            sourceTerm, HistoryEpochs.getFirstTermOfHistory(senderEpoch))) {
-      evaluator.switchMirrorSender(header);
-    }
-    boolean isAccepted = evaluator.acceptMirrors(header, request);
-    if (header.sourceEpoch() > 0) {
-      PeerHistories histories = mirrors.getPeerHistories(leader);
-      histories.observeLeader(header.sourceShard(), header.sourceEpoch(), header.sourceIndex());
-      histories.logPosition(header.sourceShard());
-    }
+    boolean isAccepted =
+        leader.getEvaluator().acceptMirrors(MirrorBatchHeader.decode(request), request);
     LeaderCalls.awaitCommit(
         leader,
         caller,
-        () -> Mirrors.writePosition(leader, caller.reply()).writeBoolean(isAccepted));
+        () ->
+            caller
+                .reply()
+                .writeVarint(BookmarkPositions.getAppliedPosition(leader))
+                .writeBoolean(isAccepted));
   }
 }

@@ -3,10 +3,8 @@ package io.raftgraph.engine.mirror;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Waiter;
 import io.raftgraph.graph.state.MirrorLink;
-import io.raftgraph.graph.state.MirrorTerms;
 import io.raftgraph.graph.state.ShardState;
 import io.raftgraph.protocol.v1.DeleteEdges;
-import io.raftgraph.raft.HistoryEpochs;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,8 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class MirrorSender {
   private final Replica replica;
   private final ShardState state;
-  private final MirrorTerms terms;
-  private final PeerHistories histories;
+
   private final @Nullable MirrorChannel[] channels;
   private final BitSet unsentTargets = new BitSet();
   private final BitSet untrimmedTargets = new BitSet();
@@ -27,15 +24,10 @@ public final class MirrorSender {
   private long backlogBytes;
   private boolean isClosed;
 
-  MirrorSender(Replica replica, PeerHistories histories) {
-    this.histories = histories;
+  MirrorSender(Replica replica) {
     this.replica = replica;
     this.state = replica.getState();
-    this.terms = new MirrorTerms(state, replica.getEvaluator(), replica.getTerm());
-    replica
-        .getEvaluator()
-        .getOverrideState()
-        .recordOverride(HistoryEpochs.getEpoch(terms.getPreviousTerm()));
+
     this.channels = new MirrorChannel[state.getShardCount()];
     state.setOutboxListener(this::onMirrorsAdded);
     for (int target = 0; target < channels.length; target++) {
@@ -144,7 +136,7 @@ public final class MirrorSender {
   private MirrorChannel getChannel(int targetShard) {
     MirrorChannel channel = channels[targetShard];
     if (channel == null) {
-      channel = new MirrorChannel(this, replica, terms, histories, targetShard);
+      channel = new MirrorChannel(this, replica, targetShard);
       channels[targetShard] = channel;
     }
     return channel;

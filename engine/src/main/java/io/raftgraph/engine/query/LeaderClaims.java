@@ -76,8 +76,7 @@ final class LeaderClaims {
     private boolean isSupportedBy(LogReport report) {
       return report.isPresent()
           && report.getTerm() <= term
-          && HistoryEpochs.getHistoryNumber(report.getTerm())
-              == HistoryEpochs.getHistoryNumber(term);
+          && HistoryEpochs.getEpoch(report.getTerm()) == HistoryEpochs.getEpoch(term);
     }
 
     private boolean isOutdated() {

@@ -36,9 +36,9 @@ record ReadOptions(
     }
     Bookmark decoded = Bookmark.decode(bookmark);
     QueryValidator.require(
-        decoded.historyId() == topology.getClusterMap().getHistoryId(),
+        decoded.historyId() == topology.getBookmarkHistoryId(),
         "bookmark",
-        "comes from another cluster, or from before a restore; leave it out");
+        "comes from another cluster, or from before a restore or an admin force-leader; leave it out");
     return decoded;
   }
 

@@ -178,9 +178,9 @@ final class ShardBarrier {
       return 0;
     }
     log.sampleReport(ownReport);
-    int epoch = HistoryEpochs.getHistoryNumber(ownReport.getTerm());
+    int epoch = HistoryEpochs.getEpoch(ownReport.getTerm());
     for (int index = 0; index < reportCount; index++) {
-      if (HistoryEpochs.getHistoryNumber(reports[index].getTerm()) != epoch) {
+      if (HistoryEpochs.getEpoch(reports[index].getTerm()) != epoch) {
         return 0;
       }
     }

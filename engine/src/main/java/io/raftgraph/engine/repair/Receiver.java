@@ -16,7 +16,7 @@ record Receiver(EngineLoop loop, int shard, ShardLog log, int epoch, FileTasks t
         replica.getLoop(),
         replica.getShard(),
         replica.getShardLog(),
-        HistoryEpochs.getHistoryNumber(replica.getTerm()),
+        HistoryEpochs.getEpoch(replica.getTerm()),
         replica.getFileTasks());
   }
 

@@ -69,7 +69,7 @@ final class RecordTransfer<T> {
       Sink<T> sink,
       Consumer<Boolean> onFinished) {
     this.sources = sources;
-    this.epoch = HistoryEpochs.getHistoryNumber(replica.getTerm());
+    this.epoch = HistoryEpochs.getEpoch(replica.getTerm());
     this.nextIndex = firstIndex;
     this.lastIndex = lastIndex;
     this.chunkSize = getChunkSize(replica.getLoop());

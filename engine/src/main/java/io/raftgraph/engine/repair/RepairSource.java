@@ -107,7 +107,7 @@ public final class RepairSource implements ReplicaListener {
    * epoch.
    */
   private static int getEpoch(Replica replica) {
-    return HistoryEpochs.getHistoryNumber(replica.getTerm());
+    return HistoryEpochs.getEpoch(replica.getTerm());
   }
 
   /** Committed entries from before and after an operator's override may conflict. */

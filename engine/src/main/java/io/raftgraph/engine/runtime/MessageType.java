@@ -18,6 +18,9 @@ public record MessageType(int id, boolean isBulk, boolean triggersProbe) {
   static final MessageType REPLY = createUnprobed(2);
   static final MessageType BULK_REPLY = new MessageType(REPLY.id, true);
 
+  /** The only message that is handled although its sender runs another recovery plan. */
+  public static final MessageType PLAN_NOTICE = createUnprobed(150);
+
   static final MessageType PROBE = createUnprobed(3);
   static final MessageType PROBE_REPLY = createUnprobed(4);
 

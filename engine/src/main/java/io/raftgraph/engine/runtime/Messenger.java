@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +29,10 @@ public final class Messenger {
   /** The heap that a queued batch takes besides its messages. */
   private static final int QUEUED_BATCH_OVERHEAD_BYTES = 96;
 
-  /** Starts each loop's batch for a peer. Its body is the generation of the {@link SenderCheck}. */
+  /**
+   * Starts each loop's batch for a peer. Its body is the generation of the {@link SenderCheck}, and
+   * the id of the sender's recovery plan unless that is 0.
+   */
   private static final int STAMP_HEADER = MessageBatch.encodeHeader(0, 0, 0);
 
   private final EngineLoop loop;
@@ -49,6 +53,7 @@ public final class Messenger {
   private final Counter dropCounter;
   private int uncountedMessages;
   private @Nullable SenderCheck senderCheck;
+  private BiConsumer<Integer, Long> otherPlanListener = (_, _) -> {};
 
   Messenger(EngineLoop loop) {
     this.loop = loop;
@@ -76,6 +81,11 @@ public final class Messenger {
     this.senderCheck = senderCheck;
   }
 
+  /** {@code listener} gets the sender and the plan id of each batch that is dropped for that id. */
+  public void setOtherPlanListener(BiConsumer<Integer, Long> listener) {
+    otherPlanListener = listener;
+  }
+
   /** Starts a message to the loop of {@code targetNode} that owns {@code shard}. */
   public WireWriter sendToShard(int targetNode, int shard, MessageType type) {
     return send(targetNode, shard, type);
@@ -98,10 +108,19 @@ public final class Messenger {
       node.getPeerHealth().recordTraffic(targetNode);
     }
     MessageBatch batch = getBatch(targetNode, -1, type.isBulk());
-    if (batch.size() == 0 && senderCheck != null) {
-      batch.beginMessage(STAMP_HEADER).writeLong(senderCheck.getGeneration());
+    if (batch.size() == 0) {
+      writeStamp(batch);
     }
     return batch.beginMessage(header);
+  }
+
+  void writeStamp(MessageBatch batch) {
+    if (senderCheck != null) {
+      WireWriter stamp = batch.beginMessage(STAMP_HEADER).writeLong(senderCheck.getGeneration());
+      if (loop.getTopology().getPlanId() != 0) {
+        stamp.writeLong(loop.getTopology().getPlanId());
+      }
+    }
   }
 
   private int resolveLoop(int address) {
@@ -133,6 +152,7 @@ public final class Messenger {
   void dispatch(int senderNode, byte[] batch, int offset, int length) {
     WireReader messages = new WireReader(batch, offset, length);
     boolean isSenderAccepted = true;
+    boolean hasSamePlan = true;
     while (messages.hasRemaining()) {
       int bodyLength = messages.readInt();
       int header = messages.readInt();
@@ -140,10 +160,19 @@ public final class Messenger {
       if (senderCheck != null) {
         if (header == STAMP_HEADER) {
           long generation = body.wrap(batch, bodyOffset, bodyLength).readLong();
-          isSenderAccepted = senderCheck.acceptSender(loop, senderNode, generation);
+          long planId = body.hasRemaining() ? body.readLong() : 0;
+          hasSamePlan = planId == loop.getTopology().getPlanId();
+          if (!hasSamePlan) {
+            otherPlanListener.accept(senderNode, planId);
+          }
+          isSenderAccepted = hasSamePlan && senderCheck.acceptSender(loop, senderNode, generation);
           continue;
         }
-        if (!isSenderAccepted && !senderCheck.isAlwaysAccepted(MessageBatch.getTypeId(header))) {
+        int typeId = MessageBatch.getTypeId(header);
+        if (!isSenderAccepted
+            && !(hasSamePlan
+                ? senderCheck.isAlwaysAccepted(typeId)
+                : typeId == MessageType.PLAN_NOTICE.id())) {
           continue;
         }
       }

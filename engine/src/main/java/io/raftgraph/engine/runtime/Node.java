@@ -33,6 +33,7 @@ public final class Node {
   private final DiskStalls diskStalls;
   private volatile long activeUntilNs;
   private volatile boolean isStopping;
+  private volatile boolean isFenced;
   private volatile LongSupplier clusterTimeMs = () -> 0;
 
   public Node(NodeConfig config, Platform platform, ClusterMap clusterMap) {
@@ -136,6 +137,15 @@ public final class Node {
 
   public boolean isStopping() {
     return isStopping;
+  }
+
+  /** Records that a recovery plan has continued the cluster without this node. */
+  public void markFenced() {
+    isFenced = true;
+  }
+
+  public boolean isFenced() {
+    return isFenced;
   }
 
   private List<Problem> listShutdownProblems() {

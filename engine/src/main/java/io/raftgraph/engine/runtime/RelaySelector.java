@@ -92,7 +92,9 @@ final class RelaySelector {
   }
 
   private void sendOnPath(MessageType type, int peerId, int relayId) {
-    byte[] batch = Routes.createBatch(type, body -> body.writeVarint(relayId));
+    byte[] batch =
+        Routes.createBatch(
+            loop.getMessenger()::writeStamp, type, body -> body.writeVarint(relayId));
     routes.sendVia(relayId, loop.getIndex(), peerId, false, batch, batch.length);
   }
 }

@@ -88,15 +88,18 @@ public final class Routes {
     platform.send(loopIndex, relayId, isBulk, wrapped, wrapped.length);
   }
 
-  /** Returns a batch of one message for loop 0. */
-  static byte[] createBatch(MessageType type, Consumer<WireWriter> writeBody) {
+  /** Returns a batch of one message for loop 0, after the stamp that {@code writeStamp} may add. */
+  static byte[] createBatch(
+      Consumer<MessageBatch> writeStamp, MessageType type, Consumer<WireWriter> writeBody) {
     MessageBatch batch = new MessageBatch(Topology.NO_NODE, -1, false);
+    writeStamp.accept(batch);
     writeBody.accept(batch.beginMessage(MessageBatch.encodeHeader(type.id(), 0, ~0)));
     return batch.takeBytes();
   }
 
   private static byte[] wrapBatch(MessageType type, int nodeId, boolean isBulk, WireReader batch) {
     return createBatch(
+        _ -> {},
         type,
         body ->
             body.writeVarint(nodeId)

@@ -7,7 +7,6 @@ import io.raftgraph.protocol.v1.NodeInfo;
 import io.raftgraph.protocol.v1.ShardPlacement;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
-import io.raftgraph.raft.HistoryEpochs;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -42,10 +41,12 @@ public final class Topology {
   private final long[] leaderTerms;
   private final int[] preferredLeaders;
   private ClusterMap clusterMap;
+  private long planId;
   private long termSum;
 
   Topology(ClusterMap clusterMap) {
     this.clusterMap = clusterMap;
+    this.planId = RecoveryPlans.getPlanId(clusterMap);
     this.leaders = new int[clusterMap.getShardsCount() + 1];
     this.leaderTerms = new long[leaders.length];
     this.preferredLeaders = new int[leaders.length];
@@ -102,6 +103,16 @@ public final class Topology {
 
   public ClusterMap getClusterMap() {
     return clusterMap;
+  }
+
+  /** Returns the id of the recovery plan that this loop runs, or 0. */
+  public long getPlanId() {
+    return planId;
+  }
+
+  /** Returns the id that bookmarks name. A restore or a recovery plan changes it. */
+  public long getBookmarkHistoryId() {
+    return clusterMap.getHistoryId() + planId;
   }
 
   /** Returns whether an operator is draining, removing or replacing {@code nodeId}. */
@@ -174,35 +185,22 @@ public final class Topology {
   }
 
   public void updateMap(ClusterMap newMap) {
-    if (newMap.getVersion() > clusterMap.getVersion()) {
+    if (newMap.getVersion() > clusterMap.getVersion()
+        || newMap.getRecoveryPlansCount() > clusterMap.getRecoveryPlansCount()) {
       clusterMap = newMap;
+      planId = RecoveryPlans.getPlanId(newMap);
       updatePreferredLeaders();
       listeners.forEach(Listener::onMapChanged);
     }
   }
 
   public void updateLeader(int shard, int leader, long term) {
-    if (leader != NO_NODE && isLaterTerm(shard, term)) {
-      setLeader(shard, leader, term);
+    if (leader != NO_NODE && term > leaderTerms[shard]) {
+      termSum += term - leaderTerms[shard];
+      leaderTerms[shard] = term;
+      leaders[shard] = leader;
+      listeners.forEach(listener -> listener.onLeaderChanged(shard));
     }
-  }
-
-  public boolean isLaterTerm(int shard, long term) {
-    return term > leaderTerms[shard] && !HistoryEpochs.areConcurrent(term, leaderTerms[shard]);
-  }
-
-  /** Switches to a concurrent history, whose {@code leader} has itself reported that it leads. */
-  public void switchHistory(int shard, int leader, long term) {
-    if (HistoryEpochs.areConcurrent(term, leaderTerms[shard])) {
-      setLeader(shard, leader, term);
-    }
-  }
-
-  private void setLeader(int shard, int leader, long term) {
-    termSum += term - leaderTerms[shard];
-    leaderTerms[shard] = term;
-    leaders[shard] = leader;
-    listeners.forEach(listener -> listener.onLeaderChanged(shard));
   }
 
   /** Writes the last known leader of {@code shard}, for {@link #readLeader} on another node. */

@@ -4,8 +4,8 @@ import io.raftgraph.raft.HistoryEpochs;
 
 /**
  * Encodes what a bookmark holds per shard: from the high bits down, the history epoch, the log
- * index, and whether the shard decided the write. An operator's override can move the index back,
- * but never the position, so the maximum of two positions is the later one.
+ * index, and whether the shard decided the write. A rebuild can move the index back, but never the
+ * position, so the maximum of two positions is the later one.
  */
 public final class BookmarkPositions {
   private static final int EPOCH_SHIFT = 48;

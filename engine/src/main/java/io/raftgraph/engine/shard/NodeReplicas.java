@@ -57,14 +57,14 @@ public final class NodeReplicas implements StorageHost, AutoCloseable {
             storage.getPeerGenerations(),
             () -> node.broadcast(loop -> get(loop).onGenerationsSaved()));
     generationFile.start();
-    EpochFile.install(node.getControlLoop());
+
     LeadershipRamp ramp = new LeadershipRamp(node.getLoops().size());
     for (EngineLoop loop : node.getLoops()) {
       Replicas replicas =
           new Replicas(loop, storage.getLoop(loop.getIndex()), generationFile, replicasByLoop);
       replicasByLoop.add(replicas);
       LeaderNotices.install(loop, replicas);
-      EpochNotices.install(loop, replicas);
+
       balancersByLoop.add(LeaderBalancer.install(loop, replicas, ramp));
       SystemValueCalls.install(loop, replicas);
     }

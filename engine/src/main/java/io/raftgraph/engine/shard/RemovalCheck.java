@@ -8,8 +8,8 @@ import java.util.function.Consumer;
 
 /**
  * Decides when a replica that the cluster map no longer assigns may be deleted, if its shard has
- * been overridden. Its move may have finished in the old history, while the new one needs its data
- * or its vote.
+ * been rebuilt. Its move may have finished in the old history, while the new one needs its data or
+ * its vote.
  */
 final class RemovalCheck {
   private static final MessageType MEMBERS_QUERY = new MessageType(28);
@@ -36,7 +36,7 @@ final class RemovalCheck {
             });
   }
 
-  /** An override of the metadata group can return to a map from before a finished move. */
+  /** A rebuild of the metadata group can return to a map from before a finished move. */
   boolean isRequired(long replicaTerm) {
     return HistoryEpochs.getEpoch(replicaTerm) > 0
         || HistoryEpochs.getEpoch(loop.getTopology().getClusterMap().getVersion()) > 0;
@@ -54,13 +54,13 @@ final class RemovalCheck {
       AppliedState applied = replica.getAppliedState();
       loop.getMessenger()
           .sendToShard(nodeId, shard, MEMBERS_REPORT)
-          .writeVarint(HistoryEpochs.getHistoryNumber(applied.getTerm()))
+          .writeVarint(HistoryEpochs.getEpoch(applied.getTerm()))
           .writeBytes(applied.getConfiguration().encode());
     }
   }
 
   private boolean isRemoved(Replica replica, int peerEpoch, Configuration peerConfiguration) {
-    int epoch = HistoryEpochs.getHistoryNumber(replica.getTerm());
+    int epoch = HistoryEpochs.getEpoch(replica.getTerm());
     return !peerConfiguration.isMember(loop.getNodeId())
         && (peerEpoch > epoch
             || (peerEpoch == epoch

@@ -3,12 +3,12 @@ package io.raftgraph.engine.shard;
 import static java.util.Objects.requireNonNull;
 
 import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.RecoveryPlans;
 import io.raftgraph.graph.state.Evaluator;
 import io.raftgraph.graph.state.ShardState;
 import io.raftgraph.protocol.v1.RepairProgress;
 import io.raftgraph.raft.Configuration;
 import io.raftgraph.raft.Entry;
-import io.raftgraph.raft.HistoryEpochs;
 import io.raftgraph.raft.RaftNode;
 import io.raftgraph.storage.ShardLog;
 import io.raftgraph.storage.file.CorruptFileException;
@@ -117,12 +117,9 @@ public final class Replica {
     return applied.getIndex();
   }
 
-  /**
-   * Returns the id that this shard's tokens name. A restore or an operator's override changes it.
-   */
+  /** Returns the id that this shard's tokens name. A restore or a rebuild changes it. */
   public long getHistoryId() {
-    return loop.getTopology().getClusterMap().getHistoryId()
-        + HistoryEpochs.getHistoryIdOffset(raft.term());
+    return RecoveryPlans.getHistoryId(loop.getTopology().getClusterMap(), raft.term());
   }
 
   /**
@@ -347,6 +344,19 @@ public final class Replica {
     appliedWaiters.releaseThrough(entry.index());
   }
 
+  /** Applies {@code entry}, which bypasses Raft and the WAL. */
+  void applyRebuildEntry(Entry entry) {
+    publishedLog.appendEntry(entry);
+    applyEntry(entry);
+  }
+
+  /** Records the applied index in the WAL, and resumes the Raft log after it. */
+  void installAppliedPrefix() {
+    log.recordRepairedPrefix(applied.getIndex(), applied.getTerm());
+    replicas.requestWalFlush();
+    raft.installCommittedPrefix(applied.getIndex(), applied.getTerm(), applied.getConfiguration());
+  }
+
   void onStateChanged() {
     loop.markActive();
 
@@ -462,10 +472,7 @@ public final class Replica {
 
     /** Ends a repair: records the applied index in the WAL, and resumes the Raft log after it. */
     public void installRepairedPrefix() {
-      log.recordRepairedPrefix(applied.getIndex(), applied.getTerm());
-      replicas.requestWalFlush();
-      raft.installCommittedPrefix(
-          applied.getIndex(), applied.getTerm(), applied.getConfiguration());
+      installAppliedPrefix();
     }
   }
 }

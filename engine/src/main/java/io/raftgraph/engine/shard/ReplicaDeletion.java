@@ -14,9 +14,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Deletes the stored state of closed replicas. Owned by one loop.
  *
- * <p>An overridden shard first gets a durable {@link HardState.Stage#DISCARDED} hard state, and
- * keeps it until the deletion is durable and the shard is assigned here. So no crash returns a
- * replica to a replaced history, or combines the files of that history with the new term.
+ * <p>A rebuilt shard first gets a durable {@link HardState.Stage#DISCARDED} hard state, and keeps
+ * it until the deletion is durable and the shard is assigned here. So no crash returns a replica to
+ * a replaced history, or combines the files of that history with the new term.
  */
 final class ReplicaDeletion {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaDeletion.class);

@@ -345,7 +345,7 @@ public final class Replicas implements Topology.Listener {
     setReplica(shard, replica);
     notifyListeners(listener -> listener.onOpened(replica));
     replica.getRaft().start();
-    replica.getRaft().observeLeaderTerm(topology.getLeaderTerm(shard));
+
     return replica;
   }
 
@@ -384,7 +384,7 @@ public final class Replicas implements Topology.Listener {
         _ -> {
           log.clear();
           requestWalFlush();
-          // Also without an assignment: after an override, the group may need this voter.
+          // Also without an assignment: after a rebuild, the group may need this voter.
           load(shard);
         },
         platform::halt);

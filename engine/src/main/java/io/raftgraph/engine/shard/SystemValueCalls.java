@@ -34,10 +34,7 @@ public final class SystemValueCalls {
         LIST,
         (replica, caller, request) -> {
           String prefix = request.readString();
-          if (OverrideRecord.isPending(replica)) {
-            caller.redirect();
-            return;
-          }
+
           replica.awaitLeaderRead(
               Waiter.of(
                   () -> writeValues(replica.getState().listSystemValues(prefix), caller.reply()),

@@ -1,6 +1,5 @@
 package io.raftgraph.engine.verify;
 
-import io.raftgraph.graph.mutation.MutationView;
 import io.raftgraph.graph.store.EdgeCursor;
 import io.raftgraph.graph.store.EdgeDirection;
 import io.raftgraph.graph.store.GraphView;
@@ -51,15 +50,6 @@ record EdgeHalf(
     return cursor.find(
             graph, isOut ? source : target, halfDirection, label, isOut ? target : source, key)
         && hashContent(cursor.version(), cursor.timestampMs(), cursor.properties()) == contentHash;
-  }
-
-  MutationView toMutation() {
-    MutationView mutation = new MutationView();
-    mutation.vertex.wrap(source);
-    mutation.label.wrap(label);
-    mutation.target.wrap(target);
-    mutation.key.wrap(key);
-    return mutation;
   }
 
   Edge toEdge() {

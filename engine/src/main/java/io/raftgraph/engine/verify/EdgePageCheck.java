@@ -8,9 +8,7 @@ import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.shard.TaskGuard;
 import io.raftgraph.engine.shard.Waiter;
-import io.raftgraph.graph.state.OverrideState;
 import io.raftgraph.graph.store.EdgeCursor;
-import io.raftgraph.graph.store.EdgeDirection;
 import io.raftgraph.graph.store.RowCursor;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.VerifyEdgesRequest;
@@ -18,9 +16,7 @@ import io.raftgraph.protocol.v1.VerifyEdgesResponse;
 import io.raftgraph.protocol.wire.MalformedDataException;
 import io.raftgraph.protocol.wire.WireReader;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
@@ -54,15 +50,6 @@ final class EdgePageCheck {
   private final SortedMap<Integer, List<EdgeHalf>> halvesByPeer = new TreeMap<>();
   private final EdgeCalls calls;
 
-  /**
-   * In halves outside the bound of the last received version, which is of a concurrent history. No
-   * deletion would cover them, so they count as mismatches.
-   */
-  private final List<EdgeHalf> uncoveredHalves = new ArrayList<>();
-
-  /** By shard: its last epoch that this shard had repaired when it read the page. */
-  private final int[] repairedEpochs;
-
   /** Empty selects all shards. */
   private final BitSet selectedPeers = new BitSet();
 
@@ -73,7 +60,7 @@ final class EdgePageCheck {
     this.caller = caller;
     this.request = request;
     calls = new EdgeCalls(leader.getLoop(), caller::fail);
-    repairedEpochs = new int[leader.getState().getShardCount()];
+
     request.getPeerShardsList().forEach(selectedPeers::set);
   }
 
@@ -98,7 +85,7 @@ final class EdgePageCheck {
       caller.fail(ErrorCode.INVALID_ARGUMENT, "position must be the next_position of a response");
       return;
     }
-    Arrays.setAll(repairedEpochs, leader.getEvaluator().getOverrideState()::getRepairedEpoch);
+
     List<EdgeCalls.Request> requests = new ArrayList<>();
     halvesByPeer.forEach(
         (peerShard, halves) ->
@@ -126,9 +113,7 @@ final class EdgePageCheck {
         halvesByPeer
             .computeIfAbsent(leader.getState().getShardOf(row.neighbor()), _ -> new ArrayList<>())
             .add(EdgeHalf.copyOf(row));
-        if (exceedsReceivedVersion(row)) {
-          uncoveredHalves.add(EdgeHalf.copyOf(row));
-        }
+
         response.setCheckedCount(response.getCheckedCount() + 1);
         byteCount +=
             row.vertex().length()
@@ -141,14 +126,6 @@ final class EdgePageCheck {
         return;
       }
     }
-  }
-
-  private boolean exceedsReceivedVersion(RowCursor row) {
-    int peerShard = leader.getState().getShardOf(row.neighbor());
-    return row.direction() == EdgeDirection.IN
-        && mirrors.getPeerHistories(leader).hasSwitched(peerShard)
-        && !OverrideState.isVersionWithinBound(
-            row.version(), leader.getState().getLink(peerShard).getReceivedVersion());
   }
 
   private static void findUnmatched(
@@ -172,19 +149,12 @@ final class EdgePageCheck {
         });
   }
 
-  private void confirmMismatches(List<EdgeHalf> repliedHalves) {
-    Set<EdgeHalf> unmatchedHalves = new LinkedHashSet<>(repliedHalves);
-    unmatchedHalves.addAll(uncoveredHalves);
+  private void confirmMismatches(List<EdgeHalf> unmatchedHalves) {
     EdgeCursor cursor = new EdgeCursor();
-    unmatchedHalves.removeIf(
-        half -> !half.existsIn(leader.getState().getGraph(), half.direction(), cursor));
-    unmatchedHalves.forEach(half -> response.addMismatches(half.toEdge()));
-    calls.callShards(
-        EdgeRewrites.REWRITE_EDGES,
-        request.getRepair()
-            ? EdgeRewrites.createRequests(leader.getState(), unmatchedHalves, repairedEpochs)
-            : List.of(),
-        _ -> caller.reply().writeMessage(response.build()));
+    unmatchedHalves.stream()
+        .filter(half -> half.existsIn(leader.getState().getGraph(), half.direction(), cursor))
+        .forEach(half -> response.addMismatches(half.toEdge()));
+    caller.reply().writeMessage(response.build());
   }
 
   private static void awaitLeaderRead(Replica replica, Caller caller, Runnable onReady) {

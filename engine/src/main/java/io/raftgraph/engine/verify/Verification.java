@@ -1,6 +1,5 @@
 package io.raftgraph.engine.verify;
 
-import io.raftgraph.engine.lifecycle.Deletions;
 import io.raftgraph.engine.mirror.Mirrors;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.RequestContext;
@@ -24,12 +23,10 @@ public final class Verification {
 
   private Verification() {}
 
-  public static void install(
-      EngineLoop loop, Replicas replicas, Mirrors mirrors, Deletions deletions) {
+  public static void install(EngineLoop loop, Replicas replicas, Mirrors mirrors) {
     ReplicaDigests.install(replicas);
     EdgePageCheck.install(replicas, mirrors);
-    EdgeRewrites.install(replicas, mirrors, deletions);
-    HalfEdgeRepair.install(loop, replicas, mirrors);
+
     loop.getEndpoints()
         .register(
             VerifyReplicasRequest.class,

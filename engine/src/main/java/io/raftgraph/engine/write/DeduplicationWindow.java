@@ -4,6 +4,7 @@ import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.graph.outcome.OutcomeTable;
 import io.raftgraph.graph.state.Evaluator;
+import io.raftgraph.graph.state.RebuildTimes;
 import io.raftgraph.graph.state.ShardState;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ErrorCode;
@@ -109,7 +110,8 @@ final class DeduplicationWindow {
     // Restores retry time if all nodes have lost their file clock.
     clock.advanceRetryTime(
         Math.max(
-            state.getOutcomesExpiredThroughMs() + 1,
+            Math.max(state.getOutcomesExpiredThroughMs(), RebuildTimes.read(state).attemptTimeMs())
+                + 1,
             outcomes.getLatestTimeMs() - maxLeadMs - OUTCOME_TIME_HEADROOM_MS));
     if (replica.isWritable()) {
       long heldThroughMs = outcomes.getTimeHeldAt(nowNs - TimeUnit.MILLISECONDS.toNanos(windowMs));

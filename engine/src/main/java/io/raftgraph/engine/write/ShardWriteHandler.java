@@ -16,14 +16,12 @@ import io.raftgraph.graph.mutation.MutationView;
 import io.raftgraph.graph.outcome.RequestIdentity;
 import io.raftgraph.graph.outcome.RequestKey;
 import io.raftgraph.graph.outcome.RequestOutcome;
-import io.raftgraph.graph.state.FlushResult;
 import io.raftgraph.graph.state.MutationSummary;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.storage.file.CorruptFileException;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -97,9 +95,7 @@ final class ShardWriteHandler {
                         caller.redirect();
                         return;
                       }
-                      leader
-                          .getEvaluator()
-                          .setFlushResult(createFlushResult(leader, unflushedShards));
+                      leader.getEvaluator().setUnflushedShards(unflushedShards);
                       handlePart(leader, caller, copy, true);
                     },
                     leader,
@@ -124,6 +120,12 @@ final class ShardWriteHandler {
     MirrorSender sender = mirrors.getSender(leader);
 
     RequestOutcome outcome = leader.getEvaluator().findOutcome(identity.key());
+    if (leader.getEvaluator().precedesRebuild(outcome, attemptTime.timeMs())) {
+      throw new RaftGraphException(
+          ErrorCode.OUTCOME_UNKNOWN,
+          "the request began before admin force-leader rebuilt shard %d, which may have kept any part of it; read the data"
+              .formatted(leader.getShard()));
+    }
     if (outcome != null && outcome.identity().bodyHash() == identity.bodyHash()) {
       duplicateCounter.increment();
       // A fenced writer may still learn its outcome.
@@ -144,10 +146,10 @@ final class ShardWriteHandler {
         refuseFencedWriter(leader, caller);
         return;
       }
+
       window.retainNextOutcome(leader.getEvaluator(), attemptTime);
-      // An in half that is restored after a deletion would recreate its vertex.
-      boolean awaitsRepair = isFlushed && mirrors.getInboundFlush(leader).hasRepairingSource();
-      outcome = awaitsRepair ? null : evaluateRequest(leader, identity, request);
+
+      outcome = evaluateRequest(leader, identity, request);
     }
     if (outcome == null) {
       caller.reply();
@@ -156,13 +158,6 @@ final class ShardWriteHandler {
     leader.awaitCommit(
         new PendingReply(
             leader, sender, caller, identity, outcome, summary, deadlineNs, deletions));
-  }
-
-  private FlushResult createFlushResult(Replica leader, BitSet unflushedShards) {
-    return new FlushResult(
-        unflushedShards,
-        mirrors.getPeerHistories(leader).selectUnrepairedShards(unflushedShards),
-        mirrors.getInboundFlush(leader).getUnrepairedSources());
   }
 
   /** Commits the refusal first, so that it also holds for an attempt whose claim was skipped. */

@@ -84,7 +84,7 @@ final class WriteOperation {
    */
   void callShards(boolean isIdReused) {
     this.isIdReused = isIdReused;
-    bookmark.begin(coordinator.getLoop().getTopology().getClusterMap().getHistoryId());
+    bookmark.begin(coordinator.getLoop().getTopology().getBookmarkHistoryId());
     for (ShardPart part : parts) {
       callLeader(part);
     }

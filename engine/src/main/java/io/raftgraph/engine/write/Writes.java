@@ -65,7 +65,7 @@ public final class Writes {
 
   private Writes() {}
 
-  public static Deletions install(
+  public static void install(
       EngineLoop loop,
       Replicas replicas,
       ClusterClock clock,
@@ -98,6 +98,5 @@ public final class Writes {
     LeaderCalls.register(replicas, SHARD_WRITE, writeHandler::handleCall);
     LeaderCalls.register(replicas, ClaimHandler.CLAIM_ID, claimHandler::handleClaim);
     LeaderCalls.register(replicas, ClaimHandler.CLAIM_AND_WRITE, claimHandler::handleClaimAndWrite);
-    return deletions;
   }
 }

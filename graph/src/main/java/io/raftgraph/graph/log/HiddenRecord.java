@@ -12,7 +12,9 @@ public enum HiddenRecord {
   MIRROR_PROGRESS(18),
   /** Sets or removes a system value. */
   SYSTEM_VALUE(19),
-  /** Restarts the mirrors from a peer shard after either shard lost saved writes. */
+  /** Sets the positions of a link during the rebuild of either shard. */
+  LINK_POSITIONS(24),
+  /** Marks the halves from a peer shard as possibly different from their other halves. */
   MIRROR_RESET(20),
   /** Gives all later outcomes at least this time. */
   OUTCOME_TIME(21);

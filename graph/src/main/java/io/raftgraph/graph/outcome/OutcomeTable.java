@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class OutcomeTable implements AutoCloseable {
   private static final int INDEX_BATCH_SIZE = 16;
   private static final int LOAD_BUFFER_BYTES = 32 << 10;
-  private static final int GROUP_INTERVAL_MS = 1000;
+  public static final int GROUP_INTERVAL_MS = 1000;
   private static final int ENCODED_GROUP_BYTES = 2 * Long.BYTES;
 
   /** The outcomes of one interval of time, which expire together. */
@@ -130,6 +130,19 @@ public final class OutcomeTable implements AutoCloseable {
     }
     int length = new WireReader(records.read(position - Integer.BYTES, Integer.BYTES)).readInt();
     return RequestOutcome.decode(new WireReader(records.read(position, length)));
+  }
+
+  /**
+   * Returns the time at which the outcome of {@code key} expires, or {@link Long#MAX_VALUE} without
+   * one.
+   */
+  public long findTimeMs(RequestKey key) {
+    long position = findPosition(key);
+    return groups.stream()
+        .filter(group -> position != OutcomeIndex.NOT_FOUND && position < group.endPosition)
+        .mapToLong(group -> group.lastTimeMs)
+        .findFirst()
+        .orElse(Long.MAX_VALUE);
   }
 
   /** Records that all present outcomes exist at the monotonic time {@code nowNs}. */

@@ -3,17 +3,14 @@ package io.raftgraph.graph.state;
 import static java.util.Objects.requireNonNull;
 
 import io.raftgraph.graph.outcome.RequestKey;
-import io.raftgraph.graph.store.EdgeDirection;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.v1.Change.Cause;
 import io.raftgraph.protocol.v1.DeleteEdges;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HexFormat;
-import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,8 +24,6 @@ public final class Deletion {
   /** Marks a source shard that did not answer at the start of an erasure. */
   static final long UNKNOWN_VERSION = Long.MAX_VALUE;
 
-  private record Bound(int sourceShard, long lastVersion) {}
-
   private final DeleteEdges selector;
   private final boolean includesVertex;
 
@@ -40,20 +35,15 @@ public final class Deletion {
 
   private final @Nullable RequestKey versionKey;
 
-  /** Further bounds, from histories that are concurrent to those of {@link #lastVersions}. */
-  private final List<Bound> concurrentBounds;
-
   private Deletion(
       DeleteEdges selector,
       boolean includesVertex,
       long[] lastVersions,
-      @Nullable RequestKey versionKey,
-      List<Bound> concurrentBounds) {
+      @Nullable RequestKey versionKey) {
     this.selector = selector;
     this.includesVertex = includesVertex;
     this.lastVersions = lastVersions;
     this.versionKey = versionKey;
-    this.concurrentBounds = concurrentBounds;
   }
 
   /** Returns the prefix of the system value keys of the deletions that {@code request} started. */
@@ -69,11 +59,7 @@ public final class Deletion {
     long[] lastVersions = new long[input.readVarint32()];
     Arrays.setAll(lastVersions, _ -> input.readVarint());
     RequestKey versionKey = input.hasRemaining() ? RequestKey.decode(input) : null;
-    List<Bound> concurrentBounds = new ArrayList<>();
-    while (input.hasRemaining()) {
-      concurrentBounds.add(new Bound(input.readVarint32(), input.readVarint()));
-    }
-    return new Deletion(selector, includesVertex, lastVersions, versionKey, concurrentBounds);
+    return new Deletion(selector, includesVertex, lastVersions, versionKey);
   }
 
   public DeleteEdges getSelector() {
@@ -86,18 +72,7 @@ public final class Deletion {
 
   /** Returns whether an edge from {@code sourceShard} had {@code version} at the start. */
   public boolean includesVersion(int sourceShard, long version) {
-    for (Bound bound : concurrentBounds) {
-      if (bound.sourceShard == sourceShard
-          && OverrideState.isVersionWithinBound(version, bound.lastVersion)) {
-        return true;
-      }
-    }
-    return OverrideState.isVersionWithinBound(version, lastVersions[sourceShard]);
-  }
-
-  /** Returns whether the selector matches {@code direction} and {@code label}, at any timestamp. */
-  public boolean selectsList(EdgeDirection direction, Slice label) {
-    return SelectedEdgeCursor.selectsList(selector, selector.getLabelsList(), direction, label);
+    return version <= lastVersions[sourceShard];
   }
 
   /** Returns the source shards whose mirrors of earlier writes may arrive after the start. */
@@ -119,19 +94,13 @@ public final class Deletion {
    */
   byte[] encodeWithBounds(Evaluator evaluator, BitSet stillUnflushedShards) {
     long[] versions = lastVersions.clone();
-    List<Bound> bounds = new ArrayList<>(concurrentBounds);
+
     for (int shard : getUnflushedShards().toArray()) {
       if (!stillUnflushedShards.get(shard)) {
         versions[shard] = evaluator.getReceivedVersion(shard);
-        evaluator
-            .listConcurrentVersions(shard)
-            .forEach(version -> bounds.add(new Bound(shard, version)));
       }
     }
-    WireWriter output = new WireWriter().writeRaw(encode(selector, includesVertex, versions));
-    requireNonNull(versionKey).encode(output);
-    bounds.forEach(bound -> output.writeVarint(bound.sourceShard).writeVarint(bound.lastVersion));
-    return output.toByteArray();
+    return appendVersionKey(encode(selector, includesVertex, versions), requireNonNull(versionKey));
   }
 
   boolean includesVertex() {

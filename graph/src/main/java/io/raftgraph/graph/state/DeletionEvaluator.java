@@ -9,7 +9,6 @@ import io.raftgraph.graph.outcome.RequestIdentity;
 import io.raftgraph.graph.outcome.RequestKey;
 import io.raftgraph.graph.store.EdgeDirection;
 import io.raftgraph.graph.store.Slice;
-import io.raftgraph.protocol.Limits;
 import io.raftgraph.protocol.v1.Change.Cause;
 import io.raftgraph.protocol.v1.DeleteEdges;
 import io.raftgraph.protocol.v1.Mutation;
@@ -27,11 +26,6 @@ import java.util.Set;
  * until all its mutations have succeeded.
  */
 final class DeletionEvaluator {
-  /** A request with more in halves than this is assumed to have one from an unrepaired shard. */
-  private static final int MAX_CHECKED_HALVES = 1 << 16;
-
-  /** The same for the bytes that {@link #needsRepair} reads, in up to two scans per mutation. */
-  private static final long MAX_CHECKED_BYTES = 2L * Limits.MAX_READ_BYTES_PER_SHARD;
 
   private final ShardState state;
   private final Evaluator evaluator;
@@ -43,12 +37,8 @@ final class DeletionEvaluator {
   /** The running deletions with {@code erase}, by vertex and key. */
   private final Map<Slice, Map<String, Deletion>> erasures = new HashMap<>();
 
-  /** The number of repairs that defer deletions, by vertex and list. */
-  private final Map<Slice, Map<EdgeListId, Integer>> deferralCounts = new HashMap<>();
+  private BitSet unflushedShards = new BitSet();
 
-  private FlushResult flush = new FlushResult(new BitSet(), new BitSet(), new BitSet());
-  private int checkedHalfCount;
-  private long checkedBytes;
   private int stagedBytes;
   private long runningBytes;
 
@@ -61,43 +51,9 @@ final class DeletionEvaluator {
         .forEach((key, value) -> addRunning(key, value.bytes()));
   }
 
-  /** See {@link Evaluator#setFlushResult}. */
-  void setFlushResult(FlushResult result) {
-    flush = result;
-    checkedHalfCount = 0;
-    checkedBytes = 0;
-  }
-
-  /** See {@link Evaluator#deferDeletions}. */
-  Runnable deferDeletions(List<EdgeListId> lists) {
-    lists.forEach(list -> addDeferralCount(list, 1));
-    return () -> lists.forEach(list -> addDeferralCount(list, -1));
-  }
-
-  private void addDeferralCount(EdgeListId list, int delta) {
-    Map<EdgeListId, Integer> counts =
-        deferralCounts.computeIfAbsent(list.vertex(), _ -> new HashMap<>());
-    if (counts.merge(list, delta, Integer::sum) == 0) {
-      counts.remove(list);
-    }
-    if (counts.isEmpty()) {
-      deferralCounts.remove(list.vertex());
-    }
-  }
-
-  /** Rejects a {@code delete_vertex} or {@code delete_edges} that selects a deferred list. */
-  void checkNotDeferred(MutationView mutation) {
-    Map<EdgeListId, Integer> counts = deferralCounts.get(mutation.vertex);
-    if (counts == null) {
-      return;
-    }
-    DeleteEdges selector = mutation.parseSelector();
-    Set<String> labels = new HashSet<>(selector.getLabelsList());
-    for (EdgeListId list : counts.keySet()) {
-      if (SelectedEdgeCursor.selectsList(selector, labels, list.direction(), list.label())) {
-        throw new RejectedException(Rejection.DELETION_IN_PROGRESS);
-      }
-    }
+  /** See {@link Evaluator#setUnflushedShards}. */
+  void setUnflushedShards(BitSet shards) {
+    unflushedShards = shards;
   }
 
   /** Returns whether a running erasure covers {@code edge}, whose source is in this shard. */
@@ -133,20 +89,17 @@ final class DeletionEvaluator {
    * Stages the deletion for {@code mutation} if it matches any edge, and returns whether it does.
    */
   boolean stage(MutationView mutation) {
-    checkNotDeferred(mutation);
+
     boolean includesVertex = mutation.kind == Mutation.KindCase.DELETE_VERTEX;
     DeleteEdges selector = mutation.parseSelector();
-    if (needsRepair(selector)) {
-      throw new RejectedException(Rejection.DELETION_IN_PROGRESS);
-    }
+
     if (!graph.hasEdges(selector)) {
       return false;
     }
     long[] lastVersions = new long[state.getShardCount()];
     Arrays.setAll(lastVersions, evaluator::getReceivedVersion);
     if (selector.getErase() && selector.getDirection() != DeleteEdges.Direction.OUT) {
-      flush.unflushedShards().stream()
-          .forEach(shard -> lastVersions[shard] = Deletion.UNKNOWN_VERSION);
+      unflushedShards.stream().forEach(shard -> lastVersions[shard] = Deletion.UNKNOWN_VERSION);
     }
     lastVersions[state.getShard()] = evaluator.getNextVersion() - 1;
     stagedDeletions.add(Deletion.encode(selector, includesVertex, lastVersions));
@@ -155,39 +108,6 @@ final class DeletionEvaluator {
       stagedVertices.add(mutation.vertex.copy());
     }
     return true;
-  }
-
-  /**
-   * Returns whether {@code selector} could select an in half by the timestamp of a lost write, or
-   * take an undelivered rewrite for a later put. An erasure has no bound for an unflushed shard.
-   */
-  private boolean needsRepair(DeleteEdges selector) {
-    if (selector.getDirection() == DeleteEdges.Direction.OUT) {
-      return false;
-    }
-    if (!selector.getErase() && hasInHalfFrom(selector, flush.rewritingShards())) {
-      return true;
-    }
-    return (selector.hasFromMs() || selector.hasToMs())
-        && hasInHalfFrom(
-            selector.toBuilder().clearFromMs().clearToMs().build(), flush.unrepairedShards());
-  }
-
-  private boolean hasInHalfFrom(DeleteEdges selector, BitSet sourceShards) {
-    if (sourceShards.isEmpty()) {
-      return false;
-    }
-    long startReadBytes = graph.readBytes;
-    boolean hasInHalf =
-        graph.hasEdges(
-            selector.toBuilder().setDirection(DeleteEdges.Direction.IN).build(),
-            source ->
-                ++checkedHalfCount > MAX_CHECKED_HALVES
-                    || sourceShards.get(state.getShardOf(source)));
-    // READS_TOO_LARGE is a logged outcome, so it must not depend on a transient repair.
-    checkedBytes += graph.readBytes - startReadBytes;
-    graph.readBytes = startReadBytes;
-    return hasInHalf || checkedBytes > MAX_CHECKED_BYTES;
   }
 
   boolean isStaged(Slice vertex) {

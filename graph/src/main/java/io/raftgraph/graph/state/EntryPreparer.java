@@ -55,8 +55,8 @@ public final class EntryPreparer {
   }
 
   /**
-   * Adds the next entry. Returns false if it changes a system value, so that {@link #takeEntries}
-   * must follow.
+   * Adds the next entry. Returns false if it changes a system value or sets link positions, so that
+   * {@link #takeEntries} must follow.
    */
   public boolean addEntry(Slice payload) {
     long expectedSequence = header.nextSequence();
@@ -72,17 +72,17 @@ public final class EntryPreparer {
       flushOutcomes();
     }
     entry.wrap(payload.array(), payload.offset(), payload.length());
-    boolean hasSystemValue = false;
+    boolean endsRun = false;
     while (entry.nextRecord()) {
       if (entry.isChange()) {
         addChange(entry.change());
       } else {
         HiddenRecord kind = entry.hiddenKind();
-        hasSystemValue |= kind == HiddenRecord.SYSTEM_VALUE;
+        endsRun |= kind == HiddenRecord.SYSTEM_VALUE || kind == HiddenRecord.LINK_POSITIONS;
         addHiddenRecord(kind, entry.hiddenBody());
       }
     }
-    return !hasSystemValue;
+    return !endsRun;
   }
 
   /** Returns the entries that were added since the last call, of which there is at least one. */

@@ -21,7 +21,6 @@ import io.raftgraph.protocol.wire.WireWriter;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -51,7 +50,8 @@ public final class Evaluator {
   private final SchemaEnforcer schema = new SchemaEnforcer();
   private final LinkedHashMap<RequestKey, RequestOutcome> pendingOutcomes = new LinkedHashMap<>();
   private final Map<String, SystemValueUpdate> pendingSystemValues = new HashMap<>();
-  private final OverrideState overrides;
+  private final long versionOffset;
+  private final RebuildTimes rebuildTimes;
   private final PendingChanges changes;
   private final PendingGraph graph;
   private final DeletionEvaluator deletions;
@@ -79,19 +79,21 @@ public final class Evaluator {
     expiredThroughMs = state.getOutcomesExpiredThroughMs();
     lastSystemValueVersion = state.getLastSystemValueVersion();
     changes = new PendingChanges(entry, state.getNextSequence());
-    overrides = new OverrideState(this, state.getShard(), epoch);
-    graph = new PendingGraph(state.getGraph(), entry, changes, overrides.getVersionOffset());
+    versionOffset = Versions.getOffset(epoch);
+    rebuildTimes = RebuildTimes.read(state);
+    graph = new PendingGraph(state.getGraph(), entry, changes, versionOffset);
     mirrors = new MirrorEvaluator(state, this, entry, graph);
     deletions = new DeletionEvaluator(state, this, graph);
-    mutations = new MutationEvaluator(state, entry, graph, deletions, results, overrides, schema);
+    mutations =
+        new MutationEvaluator(state, entry, graph, deletions, results, versionOffset, schema);
     SystemValue storedSchema = state.getSystemValue(ShardSchema.KEY);
     if (storedSchema != null) {
       schema.setRules(ShardSchema.decode(storedSchema.bytes()));
     }
   }
 
-  public OverrideState getOverrideState() {
-    return overrides;
+  public RebuildEvaluator getRebuildEvaluator() {
+    return new RebuildEvaluator(state, this, entry, graph, mirrors);
   }
 
   /** Starts an entry unless one is open. An entry without records serves as a barrier. */
@@ -167,7 +169,6 @@ public final class Evaluator {
         }
       }
       deletions.startStaged(identity);
-      overrides.logStagedPuts();
       ShardSchema violatedRules = schema.findStagedRules();
       if (violatedRules != null) {
         setSchema(violatedRules);
@@ -230,18 +231,26 @@ public final class Evaluator {
   }
 
   /**
+   * Returns whether a request began before the shard's last rebuild.
+   *
+   * @param outcome the result of {@link #findOutcome}
+   * @param attemptTimeMs the time of its first attempt, or 0
+   */
+  public boolean precedesRebuild(@Nullable RequestOutcome outcome, long attemptTimeMs) {
+    if (rebuildTimes.attemptTimeMs() == 0) {
+      return false;
+    }
+    return outcome == null
+        ? attemptTimeMs > 0 && attemptTimeMs <= rebuildTimes.attemptTimeMs()
+        : state.getOutcomes().findTimeMs(outcome.identity().key()) <= rebuildTimes.outcomeTimeMs();
+  }
+
+  /**
    * Evaluates the conditional {@code DELETE_EDGE} mutations of {@code input}, skipping those whose
    * condition fails. Idempotent, so it needs no outcome. An exception leaves no effect.
    */
   public void deleteEdgesAtVersions(WireReader input) {
-    deleteEdgesAtVersions(input, false);
-  }
 
-  /**
-   * With {@code mayHalvesDiffer}, the versions are those of in halves that an override may have
-   * separated from their out halves, so an absent or older out half is logged as deleted too.
-   */
-  public void deleteEdgesAtVersions(WireReader input, boolean mayHalvesDiffer) {
     openEntry();
     callCount++;
     int startSize = entry.size();
@@ -251,7 +260,7 @@ public final class Evaluator {
         if (input.position() >= prefetchedEnd) {
           prefetchedEnd = LookupPrefetcher.prefetchMutations(state.getGraph(), input);
         }
-        mutations.deleteEdgeAtVersion(mutation.decode(input), mayHalvesDiffer);
+        mutations.deleteEdgeAtVersion(mutation.decode(input));
       }
     } catch (RuntimeException e) {
       rollBack(startSize, startSequence);
@@ -259,9 +268,12 @@ public final class Evaluator {
     }
   }
 
-  /** Sets the state of the source shards for the deletions of the next request. */
-  public void setFlushResult(FlushResult result) {
-    deletions.setFlushResult(result);
+  /**
+   * Sets the source shards that may still hold mirrors of saved writes, for the deletions of the
+   * next request.
+   */
+  public void setUnflushedShards(BitSet shards) {
+    deletions.setUnflushedShards(shards);
   }
 
   /**
@@ -297,52 +309,12 @@ public final class Evaluator {
    * Appends the in halves of the length-prefixed mirrors in {@code input} that are new.
    *
    * @return false, with nothing appended, if the mirror that precedes them has yet to arrive
-   * @throws io.raftgraph.protocol.RaftGraphException if an override has replaced the sender's
-   *     history
+   * @throws io.raftgraph.protocol.RaftGraphException if the sender's shard has since been rebuilt
    */
   public boolean acceptMirrors(MirrorBatchHeader header, WireReader input) {
     openEntry();
     callCount++;
     return mirrors.acceptBatch(header, input);
-  }
-
-  /** Returns the {@link MirrorBatchHeader#sourceEpoch} below which mirrors are refused. */
-  public long getMirrorSenderEpoch(int sourceShard) {
-    return mirrors.getSenderEpoch(sourceShard);
-  }
-
-  /** Lets {@link #acceptMirrors} accept the sender of {@code header}, whose epoch is lower. */
-  public void switchMirrorSender(MirrorBatchHeader header) {
-    openEntry();
-    mirrors.switchSender(header);
-  }
-
-  /**
-   * Logs the present state of an edge as a new change, so that its mirror overwrites an in half
-   * that disagrees. {@code edge} supplies only the edge's identity.
-   */
-  public void rewriteEdge(MutationView edge) {
-    openEntry();
-    mutations.rewriteEdge(edge);
-  }
-
-  /**
-   * Repeats the delete of {@code edge} that an override has lost, or rewrites the edge if a put may
-   * have followed that delete.
-   */
-  public void repairEdgeToDeletedVertex(MutationView edge) {
-    openEntry();
-    mutations.repairEdgeToDeletedVertex(edge);
-  }
-
-  /** Returns whether {@code vertex} exists after all pending entries. */
-  public boolean hasVertex(Slice vertex) {
-    return graph.findVertex(vertex) != null;
-  }
-
-  /** Makes new deletions that select any of {@code lists} retry until the result is run. */
-  public Runnable deferDeletions(List<EdgeListId> lists) {
-    return deletions.deferDeletions(lists);
   }
 
   /** Logs that {@code peerShard} saved the mirrors through {@code version} by {@code peerIndex}. */
@@ -410,7 +382,7 @@ public final class Evaluator {
   }
 
   long getNextVersion() {
-    return changes.getNextSequence() + overrides.getVersionOffset();
+    return changes.getNextSequence() + versionOffset;
   }
 
   /** Returns the encoded change with {@code sequence}, which is valid until the next call. */
@@ -420,11 +392,6 @@ public final class Evaluator {
 
   long getReceivedVersion(int sourceShard) {
     return mirrors.getReceivedVersion(sourceShard);
-  }
-
-  /** See {@link ReceivedMirrors#listConcurrentVersions}. */
-  List<Long> listConcurrentVersions(int sourceShard) {
-    return mirrors.listConcurrentVersions(sourceShard);
   }
 
   void onEntryApplied(int payloadLength) {
@@ -448,7 +415,6 @@ public final class Evaluator {
     changes.rollBack(sequence);
     deletions.discardStaged();
     schema.discardStagedRules();
-    overrides.discardStagedPuts();
   }
 
   private void logTime(HiddenRecord kind, long timeMs) {

@@ -6,36 +6,28 @@ import io.raftgraph.protocol.wire.WireWriter;
 /**
  * Precedes one or more consecutive mirrors of an outbox.
  *
- * @param sourceEpoch rises when an operator's override may have lost writes of the source shard
- * @param term the {@link MirrorTerms term} in which the source shard logged all these mirrors
+ * @param sourceEpoch the epoch of the sending leader
  * @param sourceIndex an index of the source shard's log that covers the mirrors' out halves
  * @param previousVersion the version of the mirror before the batch, or 0
- * @param isPreviousAcknowledged whether the target has reported that mirror as saved. If not, it
- *     has the same term
+ * @param isPreviousAcknowledged whether the target has reported that mirror as saved
  */
 public record MirrorBatchHeader(
     int sourceShard,
-    long sourceEpoch,
-    long term,
+    int sourceEpoch,
     long sourceIndex,
     long previousVersion,
     boolean isPreviousAcknowledged) {
   public static MirrorBatchHeader decode(WireReader input) {
     return new MirrorBatchHeader(
         input.readVarint32(),
-        input.readVarint(),
-        input.readVarint(),
+        input.readVarint32(),
         input.readVarint(),
         input.readVarint(),
         input.readBoolean());
   }
 
   public void encode(WireWriter output) {
-    output
-        .writeVarint(sourceShard)
-        .writeVarint(sourceEpoch)
-        .writeVarint(term)
-        .writeVarint(sourceIndex);
+    output.writeVarint(sourceShard).writeVarint(sourceEpoch).writeVarint(sourceIndex);
     output.writeVarint(previousVersion).writeBoolean(isPreviousAcknowledged);
   }
 }

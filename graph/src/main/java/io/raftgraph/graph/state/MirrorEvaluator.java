@@ -7,12 +7,9 @@ import io.raftgraph.graph.store.EdgeDirection;
 import io.raftgraph.graph.store.GraphStore;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.RaftGraphException;
-import io.raftgraph.protocol.v1.Change.Cause;
-import io.raftgraph.protocol.v1.Change.Operation;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.wire.WireReader;
-import java.util.Arrays;
-import java.util.List;
+import java.util.BitSet;
 
 /** Turns the mirrors that other shards send into changes of in halves, each once and in order. */
 final class MirrorEvaluator {
@@ -20,7 +17,13 @@ final class MirrorEvaluator {
   private final EntryWriter entry;
   private final GraphStore applied;
   private final PendingGraph graph;
-  private final ReceivedMirrors[] receivedBySource;
+
+  /** By source shard: the version of the last mirror, including those of pending entries. */
+  private final long[] receivedVersions;
+
+  /** The source shards whose halves may disagree with those of this shard. */
+  private final BitSet divergedSources = new BitSet();
+
   private final ChangeView mirror = new ChangeView();
   private final Slice encodedMirror = new Slice();
 
@@ -29,41 +32,45 @@ final class MirrorEvaluator {
     this.entry = entry;
     this.applied = state.getGraph();
     this.graph = graph;
-    receivedBySource = new ReceivedMirrors[state.getShardCount()];
-    Arrays.setAll(receivedBySource, shard -> new ReceivedMirrors(state, evaluator, shard));
+    receivedVersions = new long[state.getShardCount()];
+    for (int shard = 0; shard < receivedVersions.length; shard++) {
+      MirrorLink link = state.findLink(shard);
+      if (link != null) {
+        receivedVersions[shard] = link.getReceivedVersion();
+        divergedSources.set(shard, link.isDiverged());
+      }
+    }
   }
 
   long getReceivedVersion(int sourceShard) {
-    return receivedBySource[sourceShard].getLastVersion();
+    return receivedVersions[sourceShard];
   }
 
-  List<Long> listConcurrentVersions(int sourceShard) {
-    return receivedBySource[sourceShard].listConcurrentVersions();
-  }
-
-  long getSenderEpoch(int sourceShard) {
-    return receivedBySource[sourceShard].peerEpoch;
-  }
-
-  void switchSender(MirrorBatchHeader header) {
-    logDivergence(header, receivedBySource[header.sourceShard()]);
+  /** See {@link RebuildEvaluator#setLinkPositions}. */
+  void setLinkPositions(int peerShard, long sentVersion, long receivedVersion) {
+    receivedVersions[peerShard] = receivedVersion;
+    entry
+        .beginRecord(HiddenRecord.LINK_POSITIONS)
+        .writeVarint(peerShard)
+        .writeVarint(sentVersion)
+        .writeVarint(receivedVersion);
+    entry.endRecord();
   }
 
   /** See {@link Evaluator#acceptMirrors}. */
   boolean acceptBatch(MirrorBatchHeader header, WireReader input) {
-    ReceivedMirrors received = receivedBySource[header.sourceShard()];
-    if (header.sourceEpoch() < received.peerEpoch) {
+    int source = header.sourceShard();
+    if (header.sourceEpoch() < Versions.getEpoch(receivedVersions[source])) {
       throw new RaftGraphException(
-          ErrorCode.FENCED, "the mirrors belong to a replaced history epoch");
+          ErrorCode.FENCED, "the mirrors are from before the rebuild of shard " + source);
     }
-    long receivedVersion = received.findReceivedVersion(header);
-    if (!header.isPreviousAcknowledged() && header.previousVersion() > receivedVersion) {
-      return false;
+    if (header.previousVersion() > receivedVersions[source]) {
+      if (!header.isPreviousAcknowledged()) {
+        return false;
+      }
+      logDivergence(source);
     }
-    if (header.sourceEpoch() > received.peerEpoch
-        || (header.previousVersion() > received.getLastVersion() && !received.isDiverged)) {
-      logDivergence(header, received);
-    }
+    boolean isDiverged = divergedSources.get(source);
     boolean hasDelete = false;
     for (int prefetchedEnd = 0; input.hasRemaining(); ) {
       if (input.position() >= prefetchedEnd) {
@@ -71,10 +78,10 @@ final class MirrorEvaluator {
       }
       long version = input.readVarint();
       encodedMirror.readDelimited(input);
-      if (version > receivedVersion) {
-        received.addMirror(header, version);
+      if (version > receivedVersions[source]) {
+        receivedVersions[source] = version;
         hasDelete |= !mirror.decode(encodedMirror).isPut();
-        if (received.isDiverged) {
+        if (isDiverged) {
           readLocalBeforeImage();
         }
         graph.appendMirror(mirror);
@@ -82,56 +89,26 @@ final class MirrorEvaluator {
     }
     // The bookmark of a deletion in this shard must cover the out halves, also after a failover.
     if (hasDelete) {
-      evaluator.recordMirrorProgress(header.sourceShard(), 0, header.sourceIndex());
+      evaluator.recordMirrorProgress(source, 0, header.sourceIndex());
     }
     return true;
   }
 
   /**
-   * Continues after either shard lost saved writes. A deposed leader also lacks acknowledged
-   * mirrors and gets here, but it cannot commit the entry.
+   * Continues after this shard has lost acknowledged mirrors, as a lone replica on a restored disk
+   * does. A deposed leader also lacks them and gets here, but it cannot commit the entry.
    */
-  private void logDivergence(MirrorBatchHeader header, ReceivedMirrors received) {
-    received.peerEpoch = header.sourceEpoch();
-    received.isDiverged = true;
-    entry
-        .beginRecord(HiddenRecord.MIRROR_RESET)
-        .writeVarint(header.sourceShard())
-        .writeVarint(header.sourceEpoch());
-    entry.endRecord();
+  private void logDivergence(int source) {
+    if (!divergedSources.get(source)) {
+      divergedSources.set(source);
+      entry.beginRecord(HiddenRecord.MIRROR_RESET).writeVarint(source);
+      entry.endRecord();
+    }
   }
 
   private void readLocalBeforeImage() {
     PendingGraph.Element inHalf =
         graph.findEdge(mirror.target, EdgeDirection.IN, mirror.label, mirror.source, mirror.key);
-    if (inHalf == null || !mayBeErased(inHalf)) {
-      PendingGraph.setImages(mirror, inHalf, mirror.isPut() ? mirror.after : null, mirror.cause);
-    } else if (mirror.isPut()) {
-      appendErasure(inHalf);
-      PendingGraph.setImages(mirror, null, mirror.after, mirror.cause);
-    } else {
-      PendingGraph.setImages(mirror, null, null, Cause.ERASURE);
-    }
-  }
-
-  /**
-   * Returns whether the source may have erased the values of {@code inHalf} before {@link #mirror}.
-   * If the source had the edge, only a shard that has lost mirrors can have missed an erasure.
-   */
-  private boolean mayBeErased(PendingGraph.Element inHalf) {
-    return !inHalf.properties.isEmpty()
-        && (!mirror.hasBefore
-            || (evaluator.getOverrideState().getEpoch() > 0
-                && !mirror.before.equals(inHalf.properties)));
-  }
-
-  /** Appends a delete of {@code inHalf} whose version is just below that of {@link #mirror}. */
-  private void appendErasure(PendingGraph.Element inHalf) {
-    ChangeView erasure = new ChangeView().decode(encodedMirror);
-    erasure.operation = Operation.DELETE_IN_EDGE;
-    erasure.timestampMs = inHalf.timestampMs;
-    erasure.edgeVersion--;
-    PendingGraph.setImages(erasure, null, null, Cause.ERASURE);
-    graph.appendEdgeChange(erasure);
+    PendingGraph.setImages(mirror, inHalf, mirror.isPut() ? mirror.after : null, mirror.cause);
   }
 }

@@ -37,7 +37,7 @@ public final class MirrorLink {
 
   private long receivedVersion;
   private long peerIndex;
-  private long peerEpoch;
+
   private boolean isDiverged;
 
   /** Returns the version of the last mirror for the peer, or 0. */
@@ -98,6 +98,11 @@ public final class MirrorLink {
     output.writeRaw(outbox.array(), getBufferOffset(start), (int) (end.offset - start.offset));
   }
 
+  /** Returns false for an out half that the peer has saved, or that a rebuild copied from it. */
+  boolean needsMirror(long version) {
+    return version > trimmedVersion;
+  }
+
   /** Adds a mirror, whose bytes must be {@link #append appended} before the outbox is read. */
   void advanceTail(long version) {
     if (tailVersion == trimmedVersion) {
@@ -133,17 +138,22 @@ public final class MirrorLink {
     receivedVersion = version;
   }
 
-  public long getPeerEpoch() {
-    return peerEpoch;
-  }
-
   boolean isDiverged() {
     return isDiverged;
   }
 
-  void resetReceiving(long epoch) {
-    peerEpoch = epoch;
+  void markDiverged() {
     isDiverged = true;
+  }
+
+  /** See {@link RebuildEvaluator#setLinkPositions}. */
+  void setPositions(long sentVersion, long newReceivedVersion) {
+    receivedVersion = newReceivedVersion;
+    if (sentVersion > 0) {
+      trimmedVersion = sentVersion;
+      tailVersion = sentVersion;
+      trimOutbox();
+    }
   }
 
   void recordProgress(long savedVersion, long index) {
@@ -176,7 +186,8 @@ public final class MirrorLink {
 
   void encode(WireWriter output) {
     output.writeVarint(trimmedVersion).writeVarint(receivedVersion).writeVarint(peerIndex);
-    output.writeVarint(peerEpoch).writeBoolean(isDiverged);
+    // Releases up to 0.3.0 stored an epoch in place of the 0.
+    output.writeVarint(0).writeBoolean(isDiverged);
     output.writeVarint(tailVersion).writeBytes(outbox.toByteArray());
   }
 
@@ -185,7 +196,7 @@ public final class MirrorLink {
 
     receivedVersion = input.readVarint();
     peerIndex = input.readVarint();
-    peerEpoch = input.readVarint();
+    input.readVarint();
     isDiverged = input.readBoolean();
     tailVersion = input.readVarint();
     outbox.writeRaw(input.readBytes());

@@ -82,8 +82,11 @@ final class MirrorLinks {
 
   /** Notes a mirror of the entry that is being applied. {@link #finishEntry} must follow. */
   void deferMirror(int peerShard, long version) {
-    getLink(peerShard).advanceTail(version);
-    lastDeferredVersion = Math.max(lastDeferredVersion, version);
+    MirrorLink link = getLink(peerShard);
+    if (link.needsMirror(version)) {
+      link.advanceTail(version);
+      lastDeferredVersion = Math.max(lastDeferredVersion, version);
+    }
   }
 
   void recordProgress(int peerShard, long savedVersion, long peerIndex) {
@@ -189,7 +192,7 @@ final class MirrorLinks {
     while (entry.nextRecord()) {
       int peerShard =
           entry.isChange() && !change.isInEdge() ? getPeerShard(entry, shard, links.length) : shard;
-      if (peerShard != shard && change.edgeVersion > getLink(peerShard).getTrimmedVersion()) {
+      if (peerShard != shard && getLink(peerShard).needsMirror(change.edgeVersion)) {
         getLink(peerShard).append(change.edgeVersion, entry.encodeChange());
       }
     }

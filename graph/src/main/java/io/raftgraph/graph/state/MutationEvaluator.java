@@ -27,7 +27,7 @@ final class MutationEvaluator {
   private final PendingGraph graph;
   private final DeletionEvaluator deletions;
   private final ResultWriter results;
-  private final OverrideState overrides;
+  private final long versionOffset;
   private final SchemaEnforcer schema;
   private final PropertyMerger merger = new PropertyMerger();
   private final ChangeView edgeChange = new ChangeView();
@@ -39,7 +39,7 @@ final class MutationEvaluator {
       PendingGraph graph,
       DeletionEvaluator deletions,
       ResultWriter results,
-      OverrideState overrides,
+      long versionOffset,
       SchemaEnforcer schema) {
     this.schema = schema;
     this.state = state;
@@ -47,7 +47,7 @@ final class MutationEvaluator {
     this.graph = graph;
     this.deletions = deletions;
     this.results = results;
-    this.overrides = overrides;
+    this.versionOffset = versionOffset;
   }
 
   /**
@@ -69,31 +69,10 @@ final class MutationEvaluator {
   }
 
   /** See {@link Evaluator#deleteEdgesAtVersions}. */
-  void deleteEdgeAtVersion(MutationView delete, boolean mayHalvesDiffer) {
+  void deleteEdgeAtVersion(MutationView delete) {
     Element edge = findEdge(delete);
-    long version = edge == null ? 0 : edge.version;
-    if (mayHalvesDiffer
-        ? OverrideState.isVersionWithinBound(version, delete.expectedVersion)
-        : edge != null && version == delete.expectedVersion) {
-      appendEdgeChange(delete, edge, null, edge == null ? 0 : edge.timestampMs);
-    }
-  }
-
-  void rewriteEdge(MutationView identity) {
-    Element edge = findEdge(identity);
-    appendEdgeChange(
-        identity, edge, edge == null ? null : edge.properties, edge == null ? 0 : edge.timestampMs);
-  }
-
-  /** See {@link Evaluator#repairEdgeToDeletedVertex}. */
-  void repairEdgeToDeletedVertex(MutationView identity) {
-    Element edge = findEdge(identity);
-    if (edge != null && overrides.isLastPutBeforeOverride(edge.version)) {
-      // The cause of the lost delete is unknown, and only this one omits the before-image.
-      identity.cause = Cause.ERASURE;
-      appendEdgeChange(identity, edge, null, edge.timestampMs);
-    } else {
-      rewriteEdge(identity);
+    if (edge != null && edge.version == delete.expectedVersion) {
+      appendEdgeChange(delete, edge, null, edge.timestampMs);
     }
   }
 
@@ -117,8 +96,7 @@ final class MutationEvaluator {
         checkCondition(
             delete, deletions.isStaged(delete.vertex) ? null : graph.findVertex(delete.vertex));
     if (vertex == null) {
-      // The mirror of a rewrite would create the vertex.
-      deletions.checkNotDeferred(delete);
+
       results.addResult(Outcome.UNCHANGED, 0);
     } else if (deletions.stage(delete)) {
       results.addResult(Outcome.DELETED, 0);
@@ -143,7 +121,7 @@ final class MutationEvaluator {
             || (put.keepsLaterTimestamp && edge.timestampMs > put.timestampMs);
     long timestampMs = keepsTimestamp ? edge.timestampMs : put.timestampMs;
     if (timestampMs == edge.timestampMs && after.equals(edge.properties)) {
-      overrides.stageUnchangedPut(edge.version);
+
       results.addResult(Outcome.UNCHANGED, edge.version);
     } else {
       results.addResult(Outcome.UPDATED, appendEdgeChange(put, edge, after, timestampMs));
@@ -168,10 +146,8 @@ final class MutationEvaluator {
     edgeChange.target.wrap(mutation.target);
     edgeChange.key.wrap(mutation.key);
     edgeChange.timestampMs = timestampMs;
-    edgeChange.edgeVersion = entry.nextSequence() + overrides.getVersionOffset();
-    // An absent out half may have been erased, and its in half then still has the erased values.
-    boolean isErased =
-        after == null && (before == null || deletions.isBeingErased(mutation, before));
+    edgeChange.edgeVersion = entry.nextSequence() + versionOffset;
+    boolean isErased = after == null && before != null && deletions.isBeingErased(mutation, before);
     PendingGraph.setImages(edgeChange, before, after, isErased ? Cause.ERASURE : mutation.cause);
     graph.appendEdgeChange(edgeChange);
     if (state.getShardOf(mutation.target) == state.getShard()) {

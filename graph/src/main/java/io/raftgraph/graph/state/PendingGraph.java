@@ -12,7 +12,6 @@ import io.raftgraph.graph.store.VertexCursor;
 import io.raftgraph.protocol.v1.Change.Cause;
 import io.raftgraph.protocol.v1.Change.Operation;
 import io.raftgraph.protocol.v1.DeleteEdges;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The graph as it will be once a leader's pending changes are applied. */
@@ -73,7 +72,7 @@ final class PendingGraph {
   private boolean hasOwnerAppliedEdge;
 
   /**
-   * Only deletions and overrides look up in halves, so those are indexed from the first look-up on.
+   * Only deletions and rebuilds look up in halves, so those are indexed from the first look-up on.
    */
   private boolean indexesInHalves;
 
@@ -111,18 +110,11 @@ final class PendingGraph {
 
   /** Returns whether {@code selector} matches an edge. The cost follows the pending changes. */
   boolean hasEdges(DeleteEdges selector) {
-    return hasEdges(selector, _ -> true);
-  }
-
-  /** Like {@link #hasEdges(DeleteEdges)}, for the neighbors that {@code neighborFilter} accepts. */
-  boolean hasEdges(DeleteEdges selector, Predicate<Slice> neighborFilter) {
     SelectedEdgeCursor cursor = new SelectedEdgeCursor(applied, selector);
     readBytes += (long) LIST_BYTES * cursor.getListCount();
     while (cursor.next()) {
       EdgeCursor edge = cursor.edge();
-      if (!neighborFilter.test(edge.neighbor())) {
-        continue;
-      }
+
       if (!findPendingEdge(
           cursor.vertex(), cursor.direction(), cursor.label(), edge.neighbor(), edge.key())) {
         return true;
@@ -138,8 +130,7 @@ final class PendingGraph {
       if (cursor.selects(put.decode(changes.getChange(sequence)))
           && findPendingEdge(
               put.getOwner(), put.getDirection(), put.label, put.getNeighbor(), put.key)
-          && pending.sequence == sequence
-          && neighborFilter.test(put.getNeighbor())) {
+          && pending.sequence == sequence) {
         return true;
       }
     }

@@ -369,7 +369,7 @@ public final class ShardState implements AutoCloseable {
       getLink(peerShard).setReceivedVersion(change.edgeVersion);
     } else if (evaluator == null) {
       links.deferMirror(peerShard, change.edgeVersion);
-    } else {
+    } else if (getLink(peerShard).needsMirror(change.edgeVersion)) {
       appendMirror(peerShard, change.edgeVersion, evaluator.getPendingChange(change.sequence));
     }
   }
@@ -401,7 +401,9 @@ public final class ShardState implements AutoCloseable {
       case OUTCOME_TIME -> outcomes.advanceTime(body.readLong());
       case MIRROR_PROGRESS ->
           links.recordProgress(body.readVarint32(), body.readVarint(), body.readVarint());
-      case MIRROR_RESET -> getLink(body.readVarint32()).resetReceiving(body.readVarint());
+      case LINK_POSITIONS ->
+          getLink(body.readVarint32()).setPositions(body.readVarint(), body.readVarint());
+      case MIRROR_RESET -> getLink(body.readVarint32()).markDiverged();
       case SYSTEM_VALUE -> {
         SystemValueUpdate update = SystemValueUpdate.decode(body);
         systemValues.apply(update);

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.raftgraph.graph.store.Slice;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -60,17 +59,6 @@ final class RequestWorkTest {
     assertThat(repeatMutation("delete_edges {vertex <a> to_ms: 1}", 1000))
         .containsExactly("READS_TOO_LARGE 66");
     assertThat(shard.write("delete_vertex {vertex <a>}")).containsExactly("DELETED 0");
-  }
-
-  @Test
-  void pendingRepairDoesNotLowerTheReadLimit() throws IOException {
-    putLabels();
-    BitSet shards = new BitSet();
-    shards.set(0);
-    shard.evaluator.setFlushResult(new FlushResult(shards, shards, shards));
-
-    assertThat(repeatMutation("delete_edges {vertex <a> direction: BOTH to_ms: 1}", 60))
-        .hasSize(60);
   }
 
   @Test

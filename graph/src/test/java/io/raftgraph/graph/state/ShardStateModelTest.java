@@ -98,7 +98,7 @@ class ShardStateModelTest {
   }
 
   @Property
-  void rewritingEdgesRestoresAgreementAfterEitherShardLosesSavedWrites(@ForAll boolean isSourceLost)
+  void rebuildRestoresAgreementAfterEitherShardLosesSavedWrites(@ForAll boolean isSourceLost)
       throws IOException {
     try (TestShard source = new TestShard(0, 2);
         TestShard target = new TestShard(1, 2);
@@ -124,15 +124,24 @@ class ShardStateModelTest {
       TestShard newSource = isSourceLost ? emptied : source;
       TestShard newTarget = isSourceLost ? target : emptied;
 
-      newSource.evaluate(puts.subList(0, 2));
-      puts.forEach(put -> newSource.evaluator.rewriteEdge(TestMutations.validateMutation(put)));
-      newSource.commitAll();
+      TestShard intact = isSourceLost ? target : source;
+      RebuildEvaluator rebuild = emptied.evaluator.getRebuildEvaluator();
+      int peerShard = intact.leader.getShard();
+      rebuild.setLinkPositions(peerShard, 1000, 0);
+      emptied.commitAll();
+      for (RowCursor row = new RowCursor(intact.leader.getGraph(), new byte[0]); row.next(); ) {
+        assertThat(row.isVertex() || rebuild.restoreHalf(EdgeImage.copyOf(row).toOtherHalf()))
+            .isTrue();
+      }
+      rebuild.setLinkPositions(peerShard, 0, intact.leader.getLink(1 - peerShard).getTailVersion());
+      emptied.commitAll();
+      assertThat(emptied.follower.getLink(peerShard).getTailVersion()).isEqualTo(1000);
       shipMirrors(newSource, newTarget, 0, Integer.MAX_VALUE);
       newTarget.commitAll();
 
       GraphDigest sourceDigest = GraphDigest.compute(newSource.follower.getGraph());
       GraphDigest targetDigest = GraphDigest.compute(newTarget.follower.getGraph());
-      assertThat(targetDigest.inEdgeCount()).isEqualTo(isSourceLost ? 2 : 5);
+      assertThat(targetDigest.inEdgeCount()).isEqualTo(5);
       assertThat(targetDigest.inEdgeHash()).isEqualTo(sourceDigest.outEdgeHash());
     }
   }
@@ -147,13 +156,7 @@ class ShardStateModelTest {
     WireWriter batch = new WireWriter();
     link.writeMirrors(start, end, batch);
     target.evaluator.acceptMirrors(
-        new MirrorBatchHeader(
-            sourceShard,
-            source.epoch,
-            /* term= */ source.epoch + 1,
-            1,
-            start.version(),
-            skippedBytes == 0),
+        new MirrorBatchHeader(sourceShard, source.epoch, 1, start.version(), skippedBytes == 0),
         new WireReader(batch.toByteArray()));
     source.evaluator.recordMirrorProgress(
         targetShard, target.leader.getLink(sourceShard).getReceivedVersion(), 1);

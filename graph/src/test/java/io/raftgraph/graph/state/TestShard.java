@@ -33,7 +33,7 @@ final class TestShard implements AutoCloseable {
   ShardState leader;
   Evaluator evaluator;
   long timeMs = 1_000;
-  long epoch;
+  int epoch;
   int versionEpoch;
   int requestCount;
 

@@ -23,6 +23,7 @@ import java.io.UncheckedIOException;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -80,6 +81,9 @@ public final class CredentialStore {
                           .addAllCredentials(authenticator.getCredentials())
                           .build()));
       if (loop.equals(node.getControlLoop())) {
+        store.metadata.setConfiguredValues(
+            authenticator.getCredentials().stream()
+                .collect(Collectors.toMap(CredentialStore::getKey, Credential::toByteArray)));
         store.metadata.addListener(store::loadCredentials);
         store.loadCredentials();
       }
@@ -156,13 +160,7 @@ public final class CredentialStore {
   }
 
   private void saveCredential(Credential credential, RequestContext context, MessageLite response) {
-    // Each root token has its own key, so that it stays revoked when a later one is revoked too.
-    String key =
-        KEY_PREFIX
-            + credential.getName()
-            + (credential.getName().equals(Authenticator.ROOT_NAME)
-                ? "/" + credential.getTokenHash()
-                : "");
+    String key = getKey(credential);
     SystemValue existing = metadata.get(key);
     metadata.compareAndSet(
         key,
@@ -226,5 +224,14 @@ public final class CredentialStore {
     } catch (InvalidProtocolBufferException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Each root token has its own key, so that it stays revoked when a later one is revoked too. */
+  private static String getKey(Credential credential) {
+    return KEY_PREFIX
+        + credential.getName()
+        + (credential.getName().equals(Authenticator.ROOT_NAME)
+            ? "/" + credential.getTokenHash()
+            : "");
   }
 }

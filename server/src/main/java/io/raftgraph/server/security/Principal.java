@@ -57,11 +57,12 @@ public final class Principal {
   }
 
   /**
-   * An override, and the calls that any token allows, are needed to recover from a lost majority.
+   * A force-leader call, and the calls that any token allows, are needed to recover from a lost
+   * majority.
    */
-  public @Nullable ErrorDetail findRefusal(AccessRole role, boolean isOverride) {
+  public @Nullable ErrorDetail findRefusal(AccessRole role, boolean isForceLeader) {
     ErrorDetail refusal = findCachedRefusal(role);
-    boolean isExempt = allowsUnconfirmedRecovery && (isOverride || role == AccessRole.ROLE_ANY);
+    boolean isExempt = allowsUnconfirmedRecovery && (isForceLeader || role == AccessRole.ROLE_ANY);
     return refusal != null || isExempt || isConfirmed.getAsBoolean() ? refusal : UNCONFIRMED;
   }
 

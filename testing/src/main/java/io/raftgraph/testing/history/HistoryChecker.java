@@ -55,9 +55,9 @@ public final class HistoryChecker {
    * Checks that each stream of {@code shard} delivered the changes of one history, across all its
    * resumes.
    *
-   * @param changesByHistory the shard's changes from sequence 1 on, before and after each override
+   * @param changesByHistory the shard's changes from sequence 1 on, before and after each rebuild
    */
-  public static void checkOverriddenStreams(
+  public static void checkRebuiltStreams(
       History history, int shard, List<List<Change>> changesByHistory) {
     for (StreamRecord stream : history.getStreams()) {
       if (stream.getRequest().getShard() == shard

@@ -12,6 +12,7 @@ import io.raftgraph.protocol.v1.EdgeTtl;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.FindPathsRequest;
 import io.raftgraph.protocol.v1.FindPathsResponse;
+import io.raftgraph.protocol.v1.ForceLeaderRequest;
 import io.raftgraph.protocol.v1.GetRequest;
 import io.raftgraph.protocol.v1.GetResponse;
 import io.raftgraph.protocol.v1.JoinGroupRequest;
@@ -35,6 +36,8 @@ import java.util.function.Consumer;
 final class ClientConnection implements RequestContext {
   /** Longer than the requests' own timeout, so that it ends only the waits for a paused node. */
   private static final long CLIENT_TIMEOUT_NS = 1200 * Scheduler.MILLISECOND_NS;
+
+  private static final long FORCE_LEADER_TIMEOUT_NS = 20 * Scheduler.SECOND_NS;
 
   /** Long enough for other calls to succeed before an abandoned one arrives. */
   private static final long LATE_COPY_DELAY_NS = 500 * Scheduler.MILLISECOND_NS;
@@ -79,7 +82,9 @@ final class ClientConnection implements RequestContext {
     boolean isDelayed =
         cluster.profile.faults().contains(Fault.MESSAGE_DELAY) && scheduler.drawChance(0.05);
     long delayNs = cluster.profile.networkDelayNs() * (isDelayed ? 20 : 1);
-    scheduler.schedule(isDelayed ? delayNs : CLIENT_TIMEOUT_NS, connection.abandonment);
+    long timeoutNs =
+        request instanceof ForceLeaderRequest ? FORCE_LEADER_TIMEOUT_NS : CLIENT_TIMEOUT_NS;
+    scheduler.schedule(isDelayed ? delayNs : timeoutNs, connection.abandonment);
     if (isDelayed && !(request instanceof WriteRequest)) {
       delayNs = Math.max(delayNs, LATE_COPY_DELAY_NS);
     }

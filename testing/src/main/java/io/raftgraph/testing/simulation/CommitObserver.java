@@ -1,22 +1,24 @@
 package io.raftgraph.testing.simulation;
 
-import static java.util.Objects.requireNonNull;
-
 import io.raftgraph.engine.retention.RetentionFloor;
+import io.raftgraph.engine.runtime.RecoveryPlans;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.ReplicaListener;
 import io.raftgraph.graph.log.EntryReader;
 import io.raftgraph.protocol.ResumeToken;
 import io.raftgraph.protocol.v1.Change;
+import io.raftgraph.protocol.v1.ClusterMap;
+import io.raftgraph.protocol.v1.RecoveryPlan;
 import io.raftgraph.raft.Entry;
-import io.raftgraph.raft.HistoryEpochs;
 import io.raftgraph.storage.segment.LogEntry;
 import io.raftgraph.testing.history.PromiseViolation;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -30,29 +32,24 @@ final class CommitObserver implements ReplicaListener {
   private static final Logger LOG = LoggerFactory.getLogger(CommitObserver.class);
 
   private static final class Group {
-    /** The log of each history epoch. The replicas of an old epoch may continue to commit. */
-    final Map<Integer, List<Entry>> logs = new HashMap<>(Map.of(0, new ArrayList<>()));
+    /** The log of each history, by its id. The replicas of a fenced one may continue to commit. */
+    final Map<Long, List<Entry>> logs = new LinkedHashMap<>();
 
-    /**
-     * The epoch of each node's replica, which only an override of that replica changes while it is
-     * open.
-     */
-    final Map<Integer, Integer> epochsByNode = new HashMap<>();
+    /** The history of each node's log, before a rebuild begins there. */
+    final Map<Integer, Long> historiesByNode = new HashMap<>();
 
-    /** Meaningless after an override. */
+    /** Meaningless after a rebuild. */
     final List<Change> changes = new ArrayList<>();
 
-    final Map<Long, Integer> leadersByTerm = new HashMap<>();
+    /** By history id and term. */
+    final Map<List<Long>, Integer> leadersByTerm = new HashMap<>();
 
-    /** A crash can undo an override before its epoch has applied an entry. */
-    int appliedEpoch;
-
-    final Map<Integer, RetentionFloor> floorsByEpoch = new HashMap<>();
-    final Map<Integer, Long> historyIdsByEpoch = new HashMap<>();
+    final Map<Long, RetentionFloor> floorsByHistory = new HashMap<>();
+    boolean isRebuilt;
     long lastResetNs;
 
-    List<Entry> getLog(int epoch) {
-      return requireNonNull(logs.get(epoch), "no override started this epoch");
+    List<Entry> getLog(long historyId) {
+      return logs.computeIfAbsent(historyId, _ -> new ArrayList<>());
     }
   }
 
@@ -71,6 +68,9 @@ final class CommitObserver implements ReplicaListener {
 
   private long unmirroredChangeCount;
 
+  /** A map with the latest recovery plan that any node has started. */
+  private ClusterMap latestPlanMap = ClusterMap.getDefaultInstance();
+
   CommitObserver(Scheduler scheduler, int shardCount, Coverage coverage) {
     this.scheduler = scheduler;
     this.coverage = coverage;
@@ -81,30 +81,43 @@ final class CommitObserver implements ReplicaListener {
     return groups.stream().limit(groups.size() - 1L).map(group -> group.changes).toList();
   }
 
-  /** Returns the committed entries of the latest history. */
+  /** Returns the committed entries of the history that the latest plan continues. */
   List<Entry> getEntries(int shard) {
-    Group group = groups.get(shard);
-    return group.getLog(group.appliedEpoch);
+    return groups.get(shard).getLog(getLatestHistoryId(shard));
   }
 
-  List<Entry> getEntries(int shard, int epoch) {
-    return groups.get(shard).getLog(epoch);
+  RecoveryPlan getLatestPlan() {
+    return RecoveryPlans.getPlan(latestPlanMap);
   }
 
-  boolean isOverridden(int shard) {
-    return groups.get(shard).logs.size() > 1;
+  /** Notes the plans of a node's {@code map}. */
+  void observePlans(ClusterMap map) {
+    if (latestPlanMap.getNodesCount() == 0
+        || RecoveryPlans.getPlan(map).getTimeMs() > getLatestPlan().getTimeMs()) {
+      latestPlanMap = map;
+    }
   }
 
-  /** Returns whether an override has replaced the history of {@code token}. */
+  private long getLatestHistoryId(int shard) {
+    return latestPlanMap.getHistoryId() + RecoveryPlans.getLastPlanOf(latestPlanMap, shard).getId();
+  }
+
+  List<Entry> getEntries(Replica replica) {
+    return groups.get(replica.getShard()).getLog(replica.getHistoryId());
+  }
+
+  boolean isRebuilt(int shard) {
+    return groups.get(shard).isRebuilt;
+  }
+
+  /** Returns whether a rebuild has replaced the history of {@code token}. */
   boolean isReplaced(ResumeToken token) {
-    Group group = groups.get(token.shard());
-    return token.historyId()
-        != group.historyIdsByEpoch.getOrDefault(group.appliedEpoch, token.historyId());
+    return token.historyId() != getLatestHistoryId(token.shard());
   }
 
   /** Returns the highest sequence of a committed retention floor, in any history. */
   long getHighestFloorSequence(int shard) {
-    return groups.get(shard).floorsByEpoch.values().stream()
+    return groups.get(shard).floorsByHistory.values().stream()
         .mapToLong(RetentionFloor::sequence)
         .reduce(1, Math::max);
   }
@@ -149,7 +162,7 @@ final class CommitObserver implements ReplicaListener {
 
   @Override
   public void onOpened(Replica replica) {
-    groups.get(replica.getShard()).epochsByNode.remove(replica.getLoop().getNodeId());
+
     recordReset(replica);
   }
 
@@ -163,10 +176,16 @@ final class CommitObserver implements ReplicaListener {
     if (LOG.isInfoEnabled()) {
       LOG.info("{}", Convergence.describeReplica(replica));
     }
-    forkLogIfOverridden(replica);
+    Group group = groups.get(replica.getShard());
+    int nodeId = replica.getLoop().getNodeId();
+    observePlans(replica.getLoop().getTopology().getClusterMap());
+    group.isRebuilt |= replica.getRaft().isRebuilding();
+    if (!replica.getRaft().isRebuilding()) {
+      group.historiesByNode.put(nodeId, replica.getHistoryId());
+    }
     if (replica.getRaft().isLeader()) {
-      int nodeId = replica.getLoop().getNodeId();
-      Integer other = groups.get(replica.getShard()).leadersByTerm.put(replica.getTerm(), nodeId);
+      Integer other =
+          group.leadersByTerm.put(List.of(replica.getHistoryId(), replica.getTerm()), nodeId);
       if (other == null) {
         coverage.increment("raft.elections");
       } else if (other != nodeId) {
@@ -193,16 +212,19 @@ final class CommitObserver implements ReplicaListener {
   @Override
   public void onEntryApplied(Replica replica, Entry entry) {
     Group group = groups.get(replica.getShard());
-    int epoch = HistoryEpochs.getEpoch(replica.getTerm());
-    group.appliedEpoch = Math.max(group.appliedEpoch, HistoryEpochs.getEpoch(entry.term()));
-    List<Entry> entries = group.getLog(epoch);
+    if (replica.getRaft().isRebuilding()) {
+      recordRebuildEntry(replica, entry);
+      return;
+    }
+    List<Entry> entries = getEntries(replica);
     if (entry.index() == entries.size() + 1L) {
       entries.add(entry);
-      group.historyIdsByEpoch.put(HistoryEpochs.getEpoch(entry.term()), replica.getHistoryId());
+
       if (entry.type() == Entry.COMMAND) {
         addChanges(group, entry);
         RetentionFloor previousFloor =
-            group.floorsByEpoch.put(epoch, RetentionFloor.read(replica.getState()));
+            group.floorsByHistory.put(
+                replica.getHistoryId(), RetentionFloor.read(replica.getState()));
         commitListener.onCommitted(
             replica, entry, previousFloor == null ? 1 : previousFloor.sequence());
       } else if (entry.type() == Entry.CONFIGURATION && entry.index() > 1) {
@@ -222,20 +244,25 @@ final class CommitObserver implements ReplicaListener {
     groups.get(replica.getShard()).lastResetNs = scheduler.getNowNs();
   }
 
-  private void forkLogIfOverridden(Replica replica) {
+  /** A crash can drop the last entries of a rebuild, which then continues with others. */
+  private void recordRebuildEntry(Replica replica, Entry entry) {
     Group group = groups.get(replica.getShard());
-    int epoch = HistoryEpochs.getEpoch(replica.getTerm());
-    Integer previousEpoch = group.epochsByNode.put(replica.getLoop().getNodeId(), epoch);
-    if (previousEpoch == null || previousEpoch == epoch) {
-      return;
-    }
-    List<Entry> prefix = group.getLog(previousEpoch).subList(0, (int) replica.getAppliedIndex());
-    List<Entry> undoneLog = group.logs.put(epoch, new ArrayList<>(prefix));
-    if (undoneLog != null
-        && undoneLog.stream().anyMatch(entry -> HistoryEpochs.getEpoch(entry.term()) == epoch)) {
+    long historyId = replica.getHistoryId();
+    if (group.leadersByTerm.keySet().stream().anyMatch(term -> term.getFirst() == historyId)) {
       throw new PromiseViolation(
-          "P1", "a second history has the epoch of", Convergence.describeReplica(replica));
+          "P1",
+          "a history that has had a leader is rebuilt by",
+          Convergence.describeReplica(replica));
     }
+    Long previousId = group.historiesByNode.put(replica.getLoop().getNodeId(), historyId);
+    List<Entry> entries =
+        new ArrayList<>(
+            group
+                .getLog(Objects.requireNonNullElse(previousId, historyId))
+                .subList(0, (int) entry.index() - 1));
+    entries.add(entry);
+    group.logs.put(historyId, entries);
+    group.floorsByHistory.put(historyId, RetentionFloor.read(replica.getState()));
   }
 
   private void addChanges(Group group, Entry entry) {

@@ -12,7 +12,6 @@ import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.RetentionPolicy;
 import io.raftgraph.protocol.v1.UpdateRetentionRequest;
 import io.raftgraph.raft.Entry;
-import io.raftgraph.raft.HistoryEpochs;
 import io.raftgraph.testing.history.History;
 import io.raftgraph.testing.history.Operation;
 import io.raftgraph.testing.history.PromiseViolation;
@@ -72,7 +71,7 @@ final class ExpiryChecker {
     long leaseMs = cluster.settings.get(StreamSettings.SNAPSHOT_LEASE).toMillis();
     boolean mayHaveLostFile =
         observer.getLastResetNs(shard) >= requestTimeNs
-            && (observer.isOverridden(shard)
+            && (observer.isRebuilt(shard)
                 || !Collections.disjoint(cluster.profile.faults(), DiskDamage.FAULTS));
     if (getMaxAgeMs(requestTimeNs) < leaseMs && !mayHaveLostFile) {
       throw new PromiseViolation(
@@ -102,14 +101,14 @@ final class ExpiryChecker {
 
   private void checkFloor(Replica replica, RetentionFloor floor) {
     int shard = replica.getShard();
-    List<Entry> log = observer.getEntries(shard, HistoryEpochs.getEpoch(replica.getTerm()));
+    List<Entry> log = observer.getEntries(replica);
     int lastExpiredIndex = (int) floor.index() - 1;
     while (CommitObserver.decodeChanges(log.get(lastExpiredIndex - 1)).isEmpty()) {
       lastExpiredIndex--;
     }
-    // The survivor of an override may lack the log.
+    // The survivor of a rebuild may lack the log.
     if (lastExpiredIndex <= cluster.logCopies.getLastDestroyedIndex(shard)
-        || observer.isOverridden(shard)) {
+        || observer.isRebuilt(shard)) {
       return;
     }
     long ageMs = getMaxAgeMs(cluster.logCopies.getCreationTimeNs(shard, lastExpiredIndex));

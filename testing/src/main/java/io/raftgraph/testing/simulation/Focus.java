@@ -5,11 +5,12 @@ import java.util.List;
 /** Selects the runs of each seed. */
 enum Focus {
   /**
-   * An ordinary run, and for every tenth seed an override, an idle, a minority, a barrier and a
+   * An ordinary run, and for every tenth seed a recovery, an idle, a minority, a barrier and a
    * schema run.
    */
   MIXED,
-  OVERRIDES,
+  /** A run in which an operator gives up nodes with {@code force-leader}. */
+  RECOVERY,
   /** An ordinary run with new labels, long edge lists, TTLs and traversals of several hops. */
   TRAVERSALS,
   /** A run in which only a minority has faults, and every shard must make progress throughout. */
@@ -32,7 +33,7 @@ enum Focus {
       case MIXED -> {
         Simulation.runSeed(seed, coverage, List.of(), Simulation.EVOLVING_PROBABILITY);
         if (seed % SEEDS_PER_EXTRA_RUN == 0) {
-          OverrideSimulation.runSeed(seed, coverage);
+          RecoverySimulation.runSeed(seed, coverage);
           Simulation.runIdleSeed(seed, coverage);
           Simulation.runMinoritySeed(seed, coverage);
           Simulation.runBarrierSeed(seed, coverage);
@@ -44,7 +45,7 @@ enum Focus {
       case BARRIERS -> Simulation.runBarrierSeed(seed, coverage);
       case SCHEMAS -> SchemaSimulation.runSeed(seed, coverage);
       case IDLE -> Simulation.runIdleSeed(seed, coverage);
-      case OVERRIDES -> OverrideSimulation.runSeed(seed, coverage);
+      case RECOVERY -> RecoverySimulation.runSeed(seed, coverage);
       case DISK_DAMAGE ->
           Simulation.runSeed(seed, coverage, DiskDamage.FAULTS, Simulation.EVOLVING_PROBABILITY);
       case MEMBERSHIP ->

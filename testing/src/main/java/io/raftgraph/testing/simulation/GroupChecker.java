@@ -198,7 +198,7 @@ final class GroupChecker {
 
   /** An override of the shard or of the metadata group may lose positions and epochs. */
   boolean hasOverride(int shard) {
-    return observer.isOverridden(shard) || observer.isOverridden(shards.size());
+    return observer.isRebuilt(shard) || observer.isRebuilt(shards.size());
   }
 
   private void require(boolean condition, int shard, String finding) {

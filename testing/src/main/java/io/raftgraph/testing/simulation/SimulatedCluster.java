@@ -185,7 +185,7 @@ final class SimulatedCluster implements AutoCloseable {
     SimulatedProcess seed = scheduler.drawElement(machines).process;
     if (Engine.loadClusterMap(config, process).isPresent()) {
       startProcess(process, () -> Engine.open(config, process));
-    } else if (seed != null) {
+    } else if (seed != null && !seed.getEngine().getNode().isFenced()) {
       ClusterMap map = seed.getTopology().getClusterMap();
       if (map.getNodesList().stream().anyMatch(node -> node.getId() == machine.nodeId)) {
         startProcess(process, () -> Engine.join(config, process, map));

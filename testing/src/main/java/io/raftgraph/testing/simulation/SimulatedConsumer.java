@@ -153,7 +153,7 @@ final class SimulatedConsumer {
         ? record.getRequest().getFrom() == SubscribeRequest.From.SNAPSHOT
         : inSnapshot) {
       expiry.checkSnapshotExpiry(shard, startTimeNs);
-    } else if (!cluster.observer.isOverridden(shard) || lastBatch != null) {
+    } else if (!cluster.observer.isRebuilt(shard) || lastBatch != null) {
       expiry.checkTokenExpiry(
           shard, lastBatch == null ? sequenceAtStart : lastBatch.getLastSequence());
     }
@@ -161,19 +161,17 @@ final class SimulatedConsumer {
 
   private void receiveBatch(StreamBatch batch) {
     ErrorCode code = batch.getError().getCode();
-    boolean isOverridden =
-        code == ErrorCode.TOKEN_HISTORY_MISMATCH && cluster.observer.isOverridden(shard);
+    boolean isRebuilt =
+        code == ErrorCode.TOKEN_HISTORY_MISMATCH && cluster.observer.isRebuilt(shard);
     if (code == ErrorCode.TOKEN_EXPIRED) {
       checkExpiry();
-    } else if (!isOverridden) {
+    } else if (!isRebuilt) {
       record.addBatch(batch);
     }
     cluster.coverage.increment(
         "stream."
             + (batch.hasError() ? batch.getError().getCode().name() : batch.getType().name()));
-    if (batch.getType() == StreamBatch.Type.END
-        || code == ErrorCode.TOKEN_EXPIRED
-        || isOverridden) {
+    if (batch.getType() == StreamBatch.Type.END || code == ErrorCode.TOKEN_EXPIRED || isRebuilt) {
       startOver();
     } else if (batch.hasError()) {
       reconnect();

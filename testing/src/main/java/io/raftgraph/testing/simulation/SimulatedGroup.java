@@ -254,7 +254,7 @@ final class SimulatedGroup {
             response.getHeartbeatIntervalMs() * Scheduler.MILLISECOND_NS, this::sendHeartbeat);
       } else if (((ErrorDetail) result).getCode() != ErrorCode.INVALID_ARGUMENT) {
         scheduler.scheduleRandomly(RETRY_DELAY_NS, this::sendHeartbeat);
-      } else if (cluster.observer.isOverridden(cluster.profile.shardCount())) {
+      } else if (cluster.observer.isRebuilt(cluster.profile.shardCount())) {
         abandonGroup();
       } else {
         throw new PromiseViolation("P4", "a heartbeat of group", group.name, "got", result);

@@ -93,6 +93,11 @@ final class SimulatedProcess implements Platform {
           engine = factory.get();
           for (EngineLoop loop : getLoops()) {
             getEngine().getReplicas(loop).addListener(cluster.observer);
+            cluster.observer.observePlans(loop.getTopology().getClusterMap());
+            getEngine()
+                .getMetadataStore(loop)
+                .addListener(
+                    () -> cluster.observer.observePlans(loop.getTopology().getClusterMap()));
             wakeLoop(loop.getIndex());
           }
         });

@@ -260,12 +260,10 @@ class BadDiskIT {
   }
 
   @Test
-  void overrideRevivesAShardWithoutAMajorityInANewHistory() {
+  void forceLeaderRevivesAShardWithoutAMajorityInANewHistory() {
     try (RepairFixture fixture = new RepairFixture(directory)) {
       TestCluster cluster = fixture.cluster;
-      String[] override = {
-        "admin", "force-leader", "--shard=0,1", "--node=3", "--accept-data-loss"
-      };
+      String[] command = {"admin", "force-leader", "--accept-data-loss"};
       fixture.writeVertices(8);
       fixture.assertAllReplicasHoldAllWrites();
       String token =
@@ -280,21 +278,18 @@ class BadDiskIT {
               .parseJson()
               .get("token")
               .asText();
-      assertThat(cluster.runCommand(override).errorOutput()).contains("needs no override");
+      assertThat(cluster.runCommand(command).errorOutput()).contains("no group has lost");
       cluster.killNodes(3);
       fixture.writeVertices(4);
       cluster.killNodes(1, 2);
       cluster.startNodes(3);
 
-      // The first command fails after shard 0, and the corrected one is repeated.
-      assertThat(
-              cluster
-                  .runCommand(
-                      "admin", "force-leader", "--shard=0,99", "--node=3", "--accept-data-loss")
-                  .errorOutput())
-          .contains("no replica of shard 99");
-      cluster.runCommand(override).requireSuccess();
+      assertThat(cluster.runCommand("admin", "force-leader").errorOutput())
+          .contains("The nodes [1, 2] can return only", "Node 3 rebuilds shard 0");
+      cluster.runCommand(command).requireSuccess();
       fixture.writeVertices(1);
+      cluster.getDisk(1).wipe();
+      cluster.getDisk(2).wipe();
       cluster.startNodes(1, 2);
 
       assertThat(fixture.awaitEqualDigests()).isEqualTo(9);

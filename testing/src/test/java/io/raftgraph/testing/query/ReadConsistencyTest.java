@@ -193,15 +193,16 @@ final class ReadConsistencyTest {
         lostBookmark = writeRisk(cluster, 1, risk);
       }
       writeEdge(cluster, neighbor, "before");
-      cluster.forceLeader(3, SHARD);
+      cluster.forceLeader(3);
       cluster.runFor(Duration.ofSeconds(1));
 
       // Node 1 has passed this bookmark's index, but in the old history.
       GetRequest laterRead =
           FOLLOWER_READ.toBuilder().setBookmark(writeRisk(cluster, 3, 0)).build();
-      assertFails(() -> readRisk(cluster, 1, laterRead), ErrorCode.REPLICA_TOO_STALE, "bookmark");
+      assertFails(
+          () -> readRisk(cluster, 1, laterRead), ErrorCode.INVALID_ARGUMENT, "force-leader");
       cluster.healNetwork();
-      cluster.runFor(Duration.ofSeconds(10));
+      cluster.wipeNodes(1, 2);
 
       GetRequest lostRead = FOLLOWER_READ.toBuilder().setBookmark(lostBookmark).build();
       assertFails(() -> readRisk(cluster, 1, lostRead), ErrorCode.INVALID_ARGUMENT, "force-leader");

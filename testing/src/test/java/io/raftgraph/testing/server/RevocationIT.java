@@ -210,7 +210,7 @@ class RevocationIT {
   }
 
   @Test
-  void survivorAcceptsAnOverrideButNoReadIfItsConfigurationAllowsRecovery() {
+  void survivorAcceptsForceLeaderButNoReadIfItsConfigurationAllowsRecovery() {
     try (TestCluster cluster = startCluster(3)) {
       cluster.awaitComplete();
       awaitAnswer(cluster, 1, "get", ROOT_TOKEN, "INVALID_ARGUMENT");
@@ -223,13 +223,13 @@ class RevocationIT {
       awaitAnswer(cluster, 1, "get_routing", ROOT_TOKEN, "cluster_map");
       assertThat(callMethod(cluster, 1, "get", "{}", ROOT_TOKEN))
           .contains("security.credential_timeout");
-      String override = "{\"shard\":1,\"node\":1,\"accept_data_loss\":true}";
+      String request = "{\"shard\":1,\"node\":1,\"accept_data_loss\":true}";
       await()
           .atMost(TestCluster.TIMEOUT)
           .untilAsserted(
               () ->
-                  assertThat(callMethod(cluster, 1, "force_leader", override, ROOT_TOKEN))
-                      .contains("last_index"));
+                  assertThat(callMethod(cluster, 1, "force_leader", request, ROOT_TOKEN))
+                      .contains("lost_groups"));
       awaitAnswer(cluster, 1, "get", ROOT_TOKEN, "INVALID_ARGUMENT");
     }
   }

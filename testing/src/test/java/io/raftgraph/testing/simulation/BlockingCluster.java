@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import io.raftgraph.client.Elements;
@@ -15,10 +16,10 @@ import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.ShardRouting;
 import io.raftgraph.protocol.v1.Change;
 import io.raftgraph.protocol.v1.ErrorDetail;
-import io.raftgraph.protocol.v1.ForceLeaderResponse;
 import io.raftgraph.protocol.v1.GetRequest;
 import io.raftgraph.protocol.v1.GetResponse;
 import io.raftgraph.protocol.v1.Mutation;
+import io.raftgraph.protocol.v1.RecoveryPlan;
 import io.raftgraph.protocol.v1.SubscribeRequest;
 import io.raftgraph.protocol.v1.TraverseRequest;
 import io.raftgraph.protocol.v1.TraverseResponse;
@@ -128,10 +129,21 @@ public final class BlockingCluster implements AutoCloseable {
     linkRepairs.add(cluster.network.isolateMachine(cluster.getMachine(nodeId)));
   }
 
-  /** Runs {@code admin force-leader}, which may lose committed entries of {@code shard}. */
-  public void forceLeader(int nodeId, int shard) {
+  /**
+   * Runs {@code admin force-leader} on {@code nodeId}, and returns its plan once the lost groups
+   * have leaders.
+   */
+  @CanIgnoreReturnValue
+  public RecoveryPlan forceLeader(int nodeId) {
+    return ScriptedShard.forceLeader(cluster, cluster.getMachine(nodeId));
+  }
 
-    call(nodeId, OverrideSimulation.createRequest(nodeId, shard), ForceLeaderResponse.parser());
+  /** Restarts {@code nodeIds} with empty disks, and waits until all replicas have caught up. */
+  public void wipeNodes(int... nodeIds) {
+    for (int nodeId : nodeIds) {
+      ScriptedShard.wipeNode(cluster, cluster.getMachine(nodeId));
+    }
+    runUntil(() -> Convergence.findUnmetConditions(cluster).isEmpty());
   }
 
   /** Returns the committed changes of the latest history of {@code shard}. */

@@ -57,11 +57,11 @@ class HistoryLossTest {
   }
 
   @Test
-  void survivorOfAnOverrideGivesUpEntriesWithoutTheDeadMembers() {
+  void survivorOfARebuildGivesUpEntriesWithoutTheDeadMembers() {
     shard.installSnapshot(follower, true);
     shard.stopNode(leader);
     shard.stopNode(otherFollower);
-    shard.forceLeader(follower, 0);
+    shard.forceLeader(follower);
 
     try (Simulation _ = shard.simulation) {
       shard.runUntil(() -> shard.getFloorIndex(follower) > 1);

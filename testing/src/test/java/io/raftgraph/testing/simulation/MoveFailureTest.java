@@ -13,6 +13,7 @@ import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.GetRequest;
 import io.raftgraph.protocol.v1.GetResponse;
+import io.raftgraph.protocol.v1.LostGroup;
 import io.raftgraph.protocol.v1.MembershipChange;
 import io.raftgraph.protocol.v1.NodeInfo;
 import io.raftgraph.protocol.v1.WriteResponse;
@@ -287,14 +288,15 @@ class MoveFailureTest {
   }
 
   @Test
-  void undoDoesNotReplaceALearnerThatAnOverrideLeft() {
+  void undoDoesNotReplaceALearnerThatARebuildLeft() {
     ScriptedShard shard = new ScriptedShard(Map.of());
     try (SimulatedCluster cluster = shard.cluster) {
       shard.simulation.clients.stopLoad();
       Machine source = cluster.getMachine(1);
       Machine survivor = cluster.getMachine(3);
       cluster.getOtherMachines(survivor).forEach(shard::stopNode);
-      shard.forceLeader(survivor, 0);
+      shard.forceLeader(survivor);
+      ScriptedShard.wipeNode(cluster, source);
       shard.startNode(source);
       RaftNode raft = shard.getReplica(survivor).getRaft();
       shard.runUntil(() -> raft.configuration().isVoter(1));
@@ -305,8 +307,10 @@ class MoveFailureTest {
       shard.stopNode(destination);
       shard.scheduler.runFor(5 * SECOND_NS);
       assertThat(raft.configuration().voters()).containsExactly(1, 3, 4);
-      shard.forceLeader(survivor, 1);
       shard.startNode(source);
+      assertThat(ScriptedShard.forceLeader(cluster, survivor).getLostGroupsList())
+          .extracting(LostGroup::getShard)
+          .containsExactly(1);
 
       shard.call(3, MembershipChange.newBuilder().setUndrainNode(1).build(), ClusterMap.parser());
       shard.call(3, MembershipChange.newBuilder().setDrainNode(4).build(), ClusterMap.parser());
@@ -350,13 +354,12 @@ class MoveFailureTest {
   }
 
   @Test
-  void bothLostNodesAreReplacedAfterAnOverride() {
+  void bothLostNodesAreReplacedAfterARebuild() {
     ScriptedShard shard = new ScriptedShard(Map.of());
     try (SimulatedCluster cluster = shard.cluster) {
       Machine survivor = cluster.getMachine(3);
       cluster.getOtherMachines(survivor).forEach(shard::stopNode);
-      shard.forceLeader(survivor, 0);
-      shard.forceLeader(survivor, 1);
+      shard.forceLeader(survivor);
 
       replaceNode(shard, 1);
       replaceNode(shard, 2);

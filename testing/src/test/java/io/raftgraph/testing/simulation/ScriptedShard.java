@@ -3,12 +3,16 @@ package io.raftgraph.testing.simulation;
 import static io.raftgraph.testing.simulation.Scheduler.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import io.raftgraph.engine.retention.RetentionFloor;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.protocol.v1.ErrorDetail;
+import io.raftgraph.protocol.v1.ForceLeaderResponse;
+import io.raftgraph.protocol.v1.LostGroup;
 import io.raftgraph.protocol.v1.Problem;
+import io.raftgraph.protocol.v1.RecoveryPlan;
 import io.raftgraph.protocol.v1.StatusRequest;
 import io.raftgraph.protocol.v1.StatusResponse;
 import io.raftgraph.storage.segment.SegmentLog;
@@ -116,14 +120,36 @@ final class ScriptedShard {
         _ -> {});
   }
 
-  void forceLeader(Machine machine, int shard) {
-    forceLeader(cluster, machine, shard);
+  void forceLeader(Machine machine) {
+    forceLeader(cluster, machine);
   }
 
-  /** Waits until the replica has lost its leader, and runs the operator's override on it. */
-  static void forceLeader(SimulatedCluster cluster, Machine machine, int shard) {
-    cluster.scheduler.runFor(2 * SECOND_NS);
-    callSuccessfully(cluster, machine, OverrideSimulation.createRequest(machine.nodeId, shard));
+  /** Runs {@code admin force-leader}, and returns its plan once the lost groups have leaders. */
+  @CanIgnoreReturnValue
+  static RecoveryPlan forceLeader(SimulatedCluster cluster, Machine machine) {
+    CompletableFuture<byte[]> response =
+        BlockingCluster.send(machine, RecoverySimulation.REQUEST, false);
+    assertThat(cluster.scheduler.runUntil(response::isDone, TIMEOUT_NS)).isTrue();
+    RecoveryPlan plan =
+        BlockingCluster.parseResponse(response, ForceLeaderResponse.parser()).getPlan();
+    for (LostGroup group : plan.getLostGroupsList()) {
+      SimulatedProcess survivor = cluster.getMachine(group.getSurvivor()).process;
+      assertThat(
+              cluster.scheduler.runUntil(
+                  () ->
+                      survivor.hasReplicaMatching(group.getShard(), Replica::isCurrent)
+                          && survivor.getTopology().getPlanId() == plan.getId(),
+                  TIMEOUT_NS))
+          .as("shard %d is rebuilt", group.getShard())
+          .isTrue();
+    }
+    cluster.scheduler.runFor(SECOND_NS / 10);
+    return plan;
+  }
+
+  static void wipeNode(SimulatedCluster cluster, Machine machine) {
+    cluster.cutPower(machine, 0);
+    machine.disk.wipe();
   }
 
   static Message callSuccessfully(SimulatedCluster cluster, Machine machine, Message request) {

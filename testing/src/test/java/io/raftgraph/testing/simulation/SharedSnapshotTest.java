@@ -42,7 +42,7 @@ class SharedSnapshotTest {
   }
 
   @Test
-  void survivorOfAnOverrideServesASnapshotThatWasPinnedBeforeIt() {
+  void survivorOfARebuildServesASnapshotThatWasPinnedBeforeIt() {
     Machine leader = streams.findLeader(0);
     Machine survivor = streams.findFollower();
     streams.putVertex("row");
@@ -51,8 +51,12 @@ class SharedSnapshotTest {
     streams
         .cluster
         .getOtherMachines(survivor)
-        .forEach(other -> streams.cluster.crashNode(other, 4 * SECOND_NS));
-    ScriptedShard.forceLeader(streams.cluster, survivor, 0);
+        .forEach(other -> streams.cluster.crashNode(other, 60 * SECOND_NS));
+    ScriptedShard.forceLeader(streams.cluster, survivor);
+    streams
+        .cluster
+        .getOtherMachines(survivor)
+        .forEach(other -> ScriptedShard.wipeNode(streams.cluster, other));
     streams.runUntil(
         () -> leader.process != null && leader.process.hasReplicaMatching(0, Replica::isLeader));
     String token = beginSnapshot(leader);

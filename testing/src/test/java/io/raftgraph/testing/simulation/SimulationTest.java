@@ -31,7 +31,7 @@ class SimulationTest {
             "group.delete_refused",
             "membership.disk_replaced",
             "membership.node_removed",
-            "override.accepted",
+            "recovery.plans",
             "UpdateRetentionRequest.ok",
             "FindPathsRequest.ok",
             "VerifyEdgesRequest.ok",

@@ -88,7 +88,7 @@ class MirrorFailureIT {
   }
 
   @Test
-  void halvesThatAnOverrideLostAreRepaired() {
+  void rebuildKeepsTheEdgesThatAnIntactShardShares() {
     try (TestCluster cluster =
         TestCluster.start(directory, options -> options.setNodeCount(6).setShardCount(2))) {
       GraphFixture graph = new GraphFixture(cluster);
@@ -114,20 +114,14 @@ class MirrorFailureIT {
       putEdges.accept("lost");
       cluster.killNodes(nodes.get(0), nodes.get(1));
       cluster.startNodes(nodes.get(2));
-      cluster
-          .runCommand(
-              "admin",
-              "force-leader",
-              "--shard=" + failingShard,
-              "--node=" + nodes.get(2),
-              "--accept-data-loss")
-          .requireSuccess();
+      cluster.runCommand("admin", "force-leader", "--accept-data-loss").requireSuccess();
       putEdges.accept("later");
+      cluster.getDisk(nodes.get(0)).wipe();
+      cluster.getDisk(nodes.get(1)).wipe();
       cluster.startNodes(nodes.get(0), nodes.get(1));
       cluster.awaitComplete();
 
-      await().atMost(TestCluster.TIMEOUT).until(() -> cluster.runCommand("verify").exitCode() == 0);
-      assertThat(graph.verifyCluster()).isEqualTo(5);
+      assertThat(graph.verifyCluster()).isEqualTo(6);
     }
   }
 }

@@ -1,0 +1,178 @@
+package io.raftgraph.engine.rebuild;
+
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.MessageType;
+import io.raftgraph.engine.runtime.ShardCall;
+import io.raftgraph.engine.runtime.Topology;
+import io.raftgraph.engine.shard.RebuildLog;
+import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.graph.state.EdgeImage;
+import io.raftgraph.graph.state.RebuildEvaluator;
+import io.raftgraph.graph.store.EdgeDirection;
+import io.raftgraph.graph.store.Slice;
+import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.protocol.wire.WireWriter;
+import java.util.EnumSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * Makes the halves that a rebuilding shard shares with one peer shard agree with the peer's. An
+ * intact peer wins in both directions. Between two lost shards, each direction is won by the shard
+ * that has the later mirror, and by its target if both have the same. Every call is repeated until
+ * it succeeds.
+ */
+final class LinkCopy {
+  private static final long CALL_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
+  private static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  private final RebuildLog log;
+  private final Replica replica;
+  private final RebuildEvaluator evaluator;
+  private final int peerShard;
+
+  /** The node that rebuilds the peer, or {@link Topology#NO_NODE} if the peer is intact. */
+  private final int peerSurvivor;
+
+  private final EnumSet<EdgeDirection> copiedDirections = EnumSet.allOf(EdgeDirection.class);
+  private long changedHalfCount;
+
+  LinkCopy(RebuildLog log, int peerShard, int peerSurvivor) {
+    this.log = log;
+    this.replica = log.getReplica();
+    this.evaluator = log.getEvaluator().getRebuildEvaluator();
+    this.peerShard = peerShard;
+    this.peerSurvivor = peerSurvivor;
+  }
+
+  int getPeerShard() {
+    return peerShard;
+  }
+
+  long getChangedHalfCount() {
+    return changedHalfCount;
+  }
+
+  /** Returns whether the peer decides this shard's halves of {@code direction}. */
+  boolean isCopied(EdgeDirection direction) {
+    return copiedDirections.contains(direction);
+  }
+
+  void chooseWinners(RebuildRecord.LinkVersions own, Runnable onChosen) {
+    callPeer(
+        HalfSource.READ_LINK,
+        _ -> {},
+        reply -> {
+          if (peerSurvivor == Topology.NO_NODE) {
+            onChosen.run();
+          } else if (reply.readVarint32() != log.getEpoch()) {
+            scheduleRetry(() -> chooseWinners(own, onChosen));
+          } else {
+            RebuildRecord.LinkVersions peer = RebuildRecord.LinkVersions.decode(reply);
+            if (own.sent() > peer.received()) {
+              copiedDirections.remove(EdgeDirection.OUT);
+            }
+            if (own.received() >= peer.sent()) {
+              copiedDirections.remove(EdgeDirection.IN);
+            }
+            onChosen.run();
+          }
+        });
+  }
+
+  /** Deletes those {@code halves} whose other half the peer lacks. */
+  void deleteOrphans(List<EdgeImage> halves, Runnable onDeleted) {
+    callPeer(
+        HalfSource.FIND_ORPHANS,
+        request -> halves.forEach(half -> half.toDeleted().encode(request)),
+        reply -> {
+          EdgeImage.decodeAll(reply).forEach(this::restoreHalf);
+          log.continueWith(onDeleted);
+        });
+  }
+
+  /** Copies the peer's halves and outbox, and then adopts its link position. */
+  void copyHalves(Runnable onCopied) {
+    Runnable copyOutbox = () -> readOutbox(0, new LinkedHashMap<>(), onCopied);
+    if (copiedDirections.isEmpty()) {
+      copyOutbox.run();
+    } else {
+      copyPage(RowPages.START, copyOutbox);
+    }
+  }
+
+  private void copyPage(byte[] position, Runnable onLastPage) {
+    callPeer(
+        HalfSource.SCAN_HALVES,
+        request ->
+            request
+                .writeBoolean(isCopied(EdgeDirection.IN))
+                .writeBoolean(isCopied(EdgeDirection.OUT))
+                .writeBytes(position),
+        reply -> {
+          byte[] nextPosition = reply.readBytes();
+          EdgeImage.decodeAll(reply).forEach(half -> restoreHalf(half.toOtherHalf()));
+          log.continueWith(
+              nextPosition.length == 0 ? onLastPage : () -> copyPage(nextPosition, onLastPage));
+        });
+  }
+
+  /**
+   * {@code lastImages} gets the last mirror of each edge, because the earlier ones would only add
+   * changes.
+   */
+  private void readOutbox(
+      long afterVersion, Map<EdgeImage.Identity, EdgeImage> lastImages, Runnable onCopied) {
+    callPeer(
+        HalfSource.READ_OUTBOX,
+        request -> request.writeVarint(afterVersion),
+        reply -> {
+          long version = Math.max(afterVersion, reply.readVarint());
+          long tailVersion = reply.readVarint();
+          long peerPosition = reply.readVarint();
+          // A peer that has lost this direction logs only new writes, which it sends as usual.
+          while (isCopied(EdgeDirection.IN) && reply.hasRemaining()) {
+            version = reply.readVarint();
+            EdgeImage outHalf = EdgeImage.ofMirror(Slice.of(reply.readBytes()));
+            lastImages.put(outHalf.identity(), outHalf.toOtherHalf());
+          }
+          if (isCopied(EdgeDirection.IN) && version < tailVersion) {
+            readOutbox(version, lastImages, onCopied);
+            return;
+          }
+          lastImages.values().forEach(this::restoreHalf);
+          log.getEvaluator().recordMirrorProgress(peerShard, 0, peerPosition);
+          evaluator.setLinkPositions(peerShard, 0, version);
+          log.continueWith(onCopied);
+        });
+  }
+
+  private void restoreHalf(EdgeImage half) {
+    if (log.isActive() && evaluator.restoreHalf(half)) {
+      changedHalfCount++;
+      log.applyLargeEntry();
+    }
+  }
+
+  private void callPeer(
+      MessageType type, Consumer<WireWriter> writeBody, Consumer<WireReader> onReply) {
+    long sentVersion = replica.getState().getLink(peerShard).getTrimmedVersion();
+    ShardCall call =
+        ShardCall.of(
+            request ->
+                writeBody.accept(request.writeVarint(replica.getShard()).writeVarint(sentVersion)),
+            reply -> log.runStep(() -> onReply.accept(reply)),
+            _ -> scheduleRetry(() -> callPeer(type, writeBody, onReply)));
+    EngineLoop loop = replica.getLoop();
+    loop.getCalls()
+        .callNodeThenLeader(peerSurvivor, peerShard, type, loop.getNowNs() + CALL_TIMEOUT_NS, call);
+  }
+
+  private void scheduleRetry(Runnable retry) {
+
+    replica.getLoop().schedule(RETRY_DELAY_NS, () -> log.runStep(retry));
+  }
+}

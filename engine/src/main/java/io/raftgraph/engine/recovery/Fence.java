@@ -1,0 +1,153 @@
+package io.raftgraph.engine.recovery;
+
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.MessageType;
+import io.raftgraph.engine.runtime.PeerHealth;
+import io.raftgraph.engine.runtime.RecoveryPlans;
+import io.raftgraph.engine.runtime.Topology;
+import io.raftgraph.protocol.v1.ClusterMap;
+import io.raftgraph.protocol.v1.Problem;
+import io.raftgraph.protocol.v1.RecoveryPlan;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Handles the peers that run another plan, whose messages the {@link Messenger} drops. Runs on the
+ * control loop.
+ *
+ * <p>A node that learns of a later plan without it discards nothing. It stops serving until its
+ * process ends, unless the plan may be a mistake: one of a minority, made while this node was
+ * running.
+ */
+final class Fence implements Topology.Listener {
+  private static final Logger LOG = LoggerFactory.getLogger(Fence.class);
+  private static final long NOTICE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(200);
+  private static final long CONTACT_LIFETIME_NS = TimeUnit.SECONDS.toNanos(3);
+
+  private final EngineLoop loop;
+  private final PlanStore store;
+  private final Runnable onFenced;
+  private final long startTimeMs;
+
+  /** By peer: when a batch with another plan last caused a notice. */
+  private final SortedMap<Integer, Long> contactTimesNs = new TreeMap<>();
+
+  private long announcedPlanId;
+
+  Fence(EngineLoop loop, PlanStore store, Runnable onFenced) {
+    this.loop = loop;
+    this.store = store;
+    this.onFenced = onFenced;
+    startTimeMs = loop.getNode().getPlatform().getWallTimeMs();
+    announcedPlanId = loop.getTopology().getPlanId();
+  }
+
+  void install() {
+    for (EngineLoop receiver : loop.getNode().getLoops()) {
+      receiver
+          .getMessenger()
+          .setOtherPlanListener(
+              (peerId, planId) -> loop.execute(() -> onOtherPlan(peerId, planId)));
+    }
+    loop.getMessenger()
+        .register(
+            MessageType.PLAN_NOTICE,
+            (_, _, _, body) -> onNotice(body.readMessage(RecoveryPlan.parser())));
+    loop.getTopology().addListener(this);
+    loop.getNode().addProblemSource(this::listProblems);
+  }
+
+  @Override
+  public void onMapChanged() {
+    if (announcedPlanId != loop.getTopology().getPlanId()) {
+      announcedPlanId = loop.getTopology().getPlanId();
+      // In this cycle, a batch may already have the previous plan's id.
+      loop.runNextCycle(
+          () ->
+              loop.getTopology()
+                  .getClusterMap()
+                  .getNodesList()
+                  .forEach(node -> sendNotice(node.getId())));
+    }
+  }
+
+  private void onOtherPlan(int peerId, long planId) {
+    store.followPlan(planId);
+    Long lastTimeNs = contactTimesNs.get(peerId);
+    if (planId != loop.getTopology().getPlanId()
+        && (lastTimeNs == null || loop.getNowNs() - lastTimeNs >= NOTICE_INTERVAL_NS)) {
+      contactTimesNs.put(peerId, loop.getNowNs());
+      sendNotice(peerId);
+    }
+  }
+
+  private void sendNotice(int peerId) {
+    loop.getMessenger()
+        .sendToShard(peerId, loop.getTopology().getMetadataShard(), MessageType.PLAN_NOTICE)
+        .writeMessage(RecoveryPlans.getPlan(loop.getTopology().getClusterMap()));
+  }
+
+  private void onNotice(RecoveryPlan plan) {
+    ClusterMap map = loop.getTopology().getClusterMap();
+    if (loop.getNode().isFenced()
+        || plan.getTimeMs() <= RecoveryPlans.getPlan(map).getTimeMs()
+        || store.listPreparedPlans().contains(plan)) {
+      return;
+    }
+    long memberCount =
+        map.getNodesList().stream()
+            .filter(node -> plan.getMembersList().contains(node.getId()))
+            .count();
+    if (2 * memberCount > map.getNodesCount() || startTimeMs > plan.getTimeMs()) {
+      LOG.error(
+          "An admin force-leader has continued the cluster with the nodes {}. This node serves nothing until it starts with an empty data directory",
+          plan.getMembersList());
+      loop.getNode().markFenced();
+      onFenced.run();
+    }
+  }
+
+  private List<Problem> listProblems() {
+    List<Problem> problems = new ArrayList<>();
+    contactTimesNs.values().removeIf(timeNs -> loop.getNowNs() - timeNs > CONTACT_LIFETIME_NS);
+    List<Integer> peers =
+        contactTimesNs.keySet().stream()
+            .filter(
+                peerId -> loop.getNode().getPeerHealth().getState(peerId) == PeerHealth.State.DOWN)
+            .toList();
+    if (loop.getNode().isFenced()) {
+      problems.add(
+          createProblem(
+              "Node %d is fenced: `admin force-leader` has continued the cluster without it."
+                  .formatted(loop.getNodeId()),
+              "Stop it, delete its data directory, and start it again."));
+    } else if (!peers.isEmpty()) {
+      problems.add(
+          createProblem(
+              "Node %d refuses the nodes %s, because `admin force-leader` has separated them from it."
+                  .formatted(loop.getNodeId(), peers),
+              "Stop the side whose data you give up, delete its data directories, and start it again."));
+    }
+    if (!store.listPreparedPlans().isEmpty()) {
+      problems.add(
+          createProblem(
+              "Node %d has stopped replicas for an `admin force-leader` that has not finished."
+                  .formatted(loop.getNodeId()),
+              "If the command has ended, repeat it."));
+    }
+    return problems;
+  }
+
+  private static Problem createProblem(String description, String remedy) {
+    return Problem.newBuilder()
+        .setSeverity(Problem.Severity.CRITICAL)
+        .setDescription(description)
+        .setRemedy(remedy)
+        .build();
+  }
+}

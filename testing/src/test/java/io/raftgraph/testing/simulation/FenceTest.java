@@ -1,0 +1,237 @@
+package io.raftgraph.testing.simulation;
+
+import static io.raftgraph.testing.simulation.Scheduler.SECOND_NS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.raftgraph.client.Mutations;
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.MessageType;
+import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.protocol.v1.ClusterMap;
+import io.raftgraph.protocol.v1.ForceLeaderRequest;
+import io.raftgraph.protocol.v1.ForceLeaderResponse;
+import io.raftgraph.protocol.v1.GetRequest;
+import io.raftgraph.protocol.v1.GetResponse;
+import io.raftgraph.protocol.v1.MembershipChange;
+import io.raftgraph.protocol.v1.NodeInfo;
+import io.raftgraph.protocol.v1.VertexId;
+import io.raftgraph.protocol.v1.WriteResponse;
+import io.raftgraph.raft.HistoryEpochs;
+import io.raftgraph.testing.ExpectedFailure;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** Recovery plans and membership changes that meet a live leader, another plan or a delay. */
+class FenceTest {
+  private static final int PREPARE_TYPE_ID = 152;
+  private static final int CHANGE_MEMBERSHIP_TYPE_ID = 40;
+  private static final int MESSAGE_PREFIX_BYTES = 8;
+
+  private final ScriptedShard shard = new ScriptedShard(Map.of());
+  @AutoClose private final SimulatedCluster cluster = shard.cluster;
+
+  @Test
+  void planIsRefusedWhileTheReachableReplicasAreAMajority() {
+    cluster.network.cutReplication((senderId, receiverId) -> senderId == 3 || receiverId == 3);
+    shard.scheduler.runFor(10 * SECOND_NS);
+
+    assertThatThrownBy(() -> shard.forceLeader(cluster.getMachine(3)))
+        .hasMessageContaining("no group has lost");
+  }
+
+  @Test
+  void requestWithoutConfirmationOnlyDescribesThePlan() {
+    Machine survivor = cluster.getMachine(3);
+    cluster.getOtherMachines(survivor).forEach(shard::stopNode);
+
+    assertThatThrownBy(
+            () ->
+                shard.call(
+                    3, ForceLeaderRequest.getDefaultInstance(), ForceLeaderResponse.parser()))
+        .hasMessageContainingAll("INVALID_ARGUMENT", "[1, 2]", "rebuilds shard 0", "tokens");
+    shard.healAndCheck();
+  }
+
+  @Test
+  void repeatedRequestReturnsTheSamePlan() {
+    Machine survivor = cluster.getMachine(3);
+    cluster.getOtherMachines(survivor).forEach(shard::stopNode);
+
+    assertThat(ScriptedShard.forceLeader(cluster, survivor))
+        .isEqualTo(ScriptedShard.forceLeader(cluster, survivor));
+  }
+
+  @Test
+  void lateCopyOfAPlanIsRefusedAndARepeatedRequestReplacesIt() {
+    Machine member = addNode();
+    shard.stopNode(cluster.getMachine(1));
+    shard.stopNode(cluster.getMachine(2));
+    List<Runnable> lateCopies = holdCalls(3, 4, PREPARE_TYPE_ID);
+    assertThatThrownBy(() -> shard.forceLeader(cluster.getMachine(3)))
+        .hasMessageContaining("interrupted");
+    shard.scheduler.runFor(5 * SECOND_NS);
+
+    assertThat(lateCopies).isNotEmpty();
+    lateCopies.forEach(Runnable::run);
+    shard.scheduler.runFor(SECOND_NS);
+
+    assertThat(shard.describeProblems(3))
+        .contains("Node 3 has stopped replicas")
+        .doesNotContain("Node 4 has stopped");
+    assertThat(ScriptedShard.forceLeader(cluster, member).getMembersList()).containsExactly(3, 4);
+  }
+
+  @Test
+  void concurrentRequestsNeverSplitTheMembers() {
+    Machine member = addNode();
+    shard.stopNode(cluster.getMachine(1));
+    shard.stopNode(cluster.getMachine(2));
+    List<CompletableFuture<byte[]>> responses =
+        Stream.of(member, cluster.getMachine(3))
+            .map(machine -> BlockingCluster.send(machine, RecoverySimulation.REQUEST, false))
+            .toList();
+    shard.runUntil(() -> responses.stream().allMatch(CompletableFuture::isDone));
+
+    assertThat(ScriptedShard.forceLeader(cluster, member).getMembersList()).containsExactly(3, 4);
+  }
+
+  @Test
+  void lateCopyOfAMembershipChangeUndoesNoLaterOne() {
+    int leaderId = shard.getReplica(cluster.getMachine(1)).getLoop().getTopology().getLeader(1);
+    int otherId = leaderId % 3 + 1;
+    List<Runnable> lateCopies = holdCalls(otherId, leaderId, CHANGE_MEMBERSHIP_TYPE_ID);
+    assertThatThrownBy(() -> preferLeader(otherId, 2)).isNotNull();
+    preferLeader(leaderId, 3);
+
+    assertThat(lateCopies).isNotEmpty();
+    lateCopies.forEach(Runnable::run);
+    shard.scheduler.runFor(SECOND_NS);
+
+    assertThat(cluster.findNewestTopology().orElseThrow().getPreferredLeader(0)).isEqualTo(3);
+  }
+
+  @Test
+  void laterOfTwoIndependentPlansKeepsServingAndTheEarlierStops() {
+    Machine first = cluster.getMachine(3);
+    Machine second = cluster.getMachine(1);
+    cluster.getOtherMachines(first).forEach(shard::stopNode);
+    shard.forceLeader(first);
+    shard.stopNode(first);
+    shard.startNode(second);
+    shard.forceLeader(second);
+    long historyId = shard.getReplica(second).getHistoryId();
+
+    shard.startNode(first);
+    shard.scheduler.runFor(10 * SECOND_NS);
+
+    assertThat(shard.getReplica(second).isLeader()).isTrue();
+    assertThat(shard.getReplica(second).getHistoryId())
+        .isEqualTo(historyId)
+        .isNotEqualTo(shard.getReplica(first).getHistoryId());
+    assertThat(shard.getReplica(first).isCurrent()).isFalse();
+    assertThat(shard.describeProblems(3)).contains("Node 3 is fenced");
+    assertThat(shard.describeProblems(1)).contains("refuses the nodes [3]");
+  }
+
+  @Test
+  void lostMajorityThatReturnsServesNothingAndKeepsItsLogs() {
+    Machine survivor = cluster.getMachine(3);
+    long lastIndex = shard.getReplica(cluster.getMachine(1)).getAppliedIndex();
+    cluster.getOtherMachines(survivor).forEach(shard::stopNode);
+    shard.forceLeader(survivor);
+
+    cluster.getOtherMachines(survivor).forEach(shard::startNode);
+    shard.scheduler.runFor(10 * SECOND_NS);
+
+    for (Machine machine : cluster.getOtherMachines(survivor)) {
+      assertThat(shard.getReplica(machine).isCurrent()).isFalse();
+      assertThat(shard.getReplica(machine).getRaft().lastIndex()).isGreaterThanOrEqualTo(lastIndex);
+    }
+    assertThatThrownBy(() -> shard.forceLeader(cluster.getMachine(1)))
+        .hasMessageContaining("is fenced");
+  }
+
+  @Test
+  void planOfAnIsolatedNodeDoesNotStopTheMajority() {
+    Machine isolated = cluster.getMachine(3);
+    Runnable healNetwork = cluster.network.isolateMachine(isolated);
+    shard.forceLeader(isolated);
+    healNetwork.run();
+    shard.scheduler.runFor(10 * SECOND_NS);
+
+    assertThat(cluster.getOtherMachines(isolated))
+        .map(shard::getReplica)
+        .allMatch(replica -> replica.isCurrent() && HistoryEpochs.getEpoch(replica.getTerm()) == 0)
+        .anyMatch(Replica::isLeader);
+    assertThat(shard.describeProblems(1)).contains("refuses the nodes [3]");
+  }
+
+  @Test
+  @ExpectedFailure(
+      "a majority that is only cut off acknowledges writes that the rebuilt shard lacks")
+  void writesOfAMajorityThatIsCutOffReachTheRebuiltShard() {
+    Machine isolated = cluster.getMachine(3);
+    Runnable healNetwork = cluster.network.isolateMachine(isolated);
+    shard.forceLeader(isolated);
+    shard.simulation.clients.stopLoad();
+    VertexId vertex = BlockingCluster.findVertex("account", 0);
+    shard.call(
+        1, Mutations.createRequest(Mutations.putVertex(vertex, Map.of())), WriteResponse.parser());
+    healNetwork.run();
+    shard.scheduler.runFor(10 * SECOND_NS);
+
+    assertThat(
+            shard
+                .call(3, GetRequest.newBuilder().setVertex(vertex).build(), GetResponse.parser())
+                .getFound())
+        .isTrue();
+  }
+
+  private Machine addNode() {
+    NodeInfo node = cluster.addMachine();
+    ScriptedShard.callSuccessfully(
+        cluster, cluster.getMachine(3), MembershipChange.newBuilder().setAddNode(node).build());
+    shard.scheduler.runFor(2 * SECOND_NS);
+    return cluster.getMachine(node.getId());
+  }
+
+  /** Drops the calls with {@code callTypeId}, and collects actions that deliver them. */
+  private List<Runnable> holdCalls(int senderId, int receiverId, int callTypeId) {
+    List<Runnable> deliveries = new ArrayList<>();
+    SimulatedProcess receiver = cluster.getMachine(receiverId).process;
+    EngineLoop loop = receiver.getLoops().getFirst();
+    cluster.network.observer =
+        (nodeId, typeId, body) -> {
+          if (nodeId != senderId || typeId != MessageType.CALL.id()) {
+            return;
+          }
+          byte[] batch =
+              Arrays.copyOfRange(
+                  body.array(),
+                  body.position() - MESSAGE_PREFIX_BYTES,
+                  body.position() + body.remaining());
+          body.readLong();
+          body.readVarint();
+          if (body.readByte() == callTypeId) {
+            shard.scheduler.schedule(0, cluster.network.cutLink(senderId, receiverId));
+            deliveries.add(
+                () ->
+                    receiver.runOnLoop(loop, () -> loop.receive(senderId, batch, 0, batch.length)));
+          }
+        };
+    return deliveries;
+  }
+
+  private void preferLeader(int nodeId, int preferredId) {
+    MembershipChange.Builder change = MembershipChange.newBuilder();
+    change.getPreferLeaderBuilder().setNode(preferredId);
+    shard.call(nodeId, change.build(), ClusterMap.parser());
+  }
+}
