@@ -56,6 +56,7 @@ public final class ClusterClock {
   private static final int MIN_RETRY_TIME_RATE_PERCENT = 90;
 
   private static final long NEVER = -1;
+  private static final long UNBOUNDED_LAG_MS = Long.MAX_VALUE / 2;
 
   /** The offset of a deletion limit that neither the file nor a peer has supplied. */
   static final long UNKNOWN_OFFSET = Long.MIN_VALUE;
@@ -99,6 +100,7 @@ public final class ClusterClock {
   private volatile long medianOffsetMs;
   private volatile long deletionLimitOffsetMs;
 
+  private volatile long maxLagMs = UNBOUNDED_LAG_MS;
   private volatile boolean isSynchronized;
   private volatile boolean isConfirmed;
   private volatile boolean isPublishable;
@@ -213,6 +215,11 @@ public final class ClusterClock {
     return isConfirmed;
   }
 
+  /** Returns by how much cluster time may be behind the majority's clocks until it is confirmed. */
+  long getMaxLagMs() {
+    return maxLagMs;
+  }
+
   /** Returns by how much this node's wall clock is ahead of cluster time. */
   public long getWallClockErrorMs() {
     return wallClockMs.getAsLong() - getTimeMs();
@@ -279,7 +286,10 @@ public final class ClusterClock {
         isSupported ? clusterOffsetMs : Math.min(clusterOffsetMs, findLatestExpiryOffset());
     updateDeletionLimit(isSupported && isEstablished, nowMs);
     lastUpdateMs = nowMs;
-    isConfirmed = isEstablished || hasInitialTime || median.isDetermined();
+    boolean hasMajorityTime = isEstablished || hasInitialTime || median.isDetermined();
+    long sampledLagMs = median.hasQuorum ? median.upperMs - clusterOffsetMs : UNBOUNDED_LAG_MS;
+    maxLagMs = hasMajorityTime ? 0 : sampledLagMs;
+    isConfirmed = hasMajorityTime;
     isPublishable =
         isConfirmed || (median.hasQuorum && nowMs - firstUpdateMs >= SAMPLE_LIFETIME_MS);
     isSynchronized = true;

@@ -1,6 +1,7 @@
 package io.raftgraph.engine.shard;
 
 import io.raftgraph.engine.clock.ClusterClock;
+import io.raftgraph.engine.clock.HeldBackTimes;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.graph.state.Evaluator;
 import io.raftgraph.raft.HistoryEpochs;
@@ -19,6 +20,7 @@ final class Proposer {
   private final boolean compressesBulkEntries;
   private final long entryIntervalNs;
   private final ClusterClock clock;
+  private final HeldBackTimes heldBackTimes;
   private final ArrayDeque<Waiter> writableWaiters = new ArrayDeque<>();
   private final WaiterQueue commitWaiters = new WaiterQueue();
 
@@ -32,6 +34,7 @@ final class Proposer {
 
   Proposer(Replica replica, RaftHost host, ClusterClock clock) {
     this.clock = clock;
+    heldBackTimes = new HeldBackTimes(clock);
     this.host = host;
     this.replica = replica;
     this.entryIntervalNs =
@@ -58,13 +61,20 @@ final class Proposer {
               .getState()
               .beginLeading(
                   HistoryEpochs.getEpoch(evaluatorTerm),
-                  clock::getTimeForLogMs,
-                  replica::requestFlush);
+                  heldBackTimes::readEntryTimeMs,
+                  this::onEntryOpened);
     }
     while (!raft.isLeader() && !writableWaiters.isEmpty()) {
       writableWaiters.remove().onAborted();
     }
     requestFlushForWaiters();
+  }
+
+  private void onEntryOpened() {
+    if (evaluator != null) {
+      heldBackTimes.recordEntry(evaluator);
+    }
+    replica.requestFlush();
   }
 
   void onEntryApplied(long index) {

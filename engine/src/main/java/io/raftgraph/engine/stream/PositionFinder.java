@@ -1,6 +1,7 @@
 package io.raftgraph.engine.stream;
 
 import io.raftgraph.engine.clock.ClusterClock;
+import io.raftgraph.engine.clock.HeldBackTimes;
 import io.raftgraph.engine.clock.LoggedTimeSearch;
 import io.raftgraph.engine.retention.RetentionFloor;
 import io.raftgraph.engine.runtime.Caller;
@@ -12,6 +13,7 @@ import io.raftgraph.engine.shard.Waiter;
 import io.raftgraph.graph.log.EntryReader;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.ResumeToken;
+import io.raftgraph.protocol.Timestamps;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.raft.Entry;
@@ -81,6 +83,7 @@ final class PositionFinder {
   }
 
   private void handleFindTime(Replica replica, Caller caller, long timeMs) {
+    Timestamps.checkNotInSeconds("from_time_ms", timeMs);
     if (timeMs > clock.getTimeMs() + MAX_FUTURE_TIME_MS) {
       throw new RaftGraphException(
           ErrorCode.INVALID_ARGUMENT,
@@ -88,7 +91,12 @@ final class PositionFinder {
     }
     replica.awaitReadIndex(
         Waiter.of(
-            () -> searchInBackground(replica, caller, timeMs, clock.getTimeMs()),
+            () ->
+                searchInBackground(
+                    replica,
+                    caller,
+                    HeldBackTimes.getStartTimeMs(replica.getState(), timeMs),
+                    clock.getTimeMs()),
             caller::redirect));
   }
 
@@ -97,7 +105,7 @@ final class PositionFinder {
     SegmentLog segments = replica.getLog();
     ErrorDetail unavailable =
         StreamErrors.createUnavailableError(replica.getShard(), "holds the log at from_time_ms");
-    if (segments.getFirstIndex() > RetentionFloor.read(replica.getState()).index()) {
+    if (lacksRetainedEntries(replica)) {
       caller.redirect(unavailable);
       return;
     }
@@ -107,7 +115,10 @@ final class PositionFinder {
         Platform.Pool.IO,
         () -> findTime(segments, timeMs, nowMs, latest),
         position -> {
-          if (fetches.checkServing(replica, caller)) {
+          // The installation of a snapshot may have emptied the log during the search.
+          if (lacksRetainedEntries(replica)) {
+            caller.redirect(unavailable);
+          } else if (fetches.checkServing(replica, caller)) {
             // The log may start after timeMs although every change since then is retained.
             boolean isAtFloor =
                 position.index() == 0
@@ -116,6 +127,10 @@ final class PositionFinder {
           }
         },
         _ -> caller.redirect(unavailable));
+  }
+
+  private static boolean lacksRetainedEntries(Replica replica) {
+    return replica.getLog().getFirstIndex() > RetentionFloor.read(replica.getState()).index();
   }
 
   private static void replyIfRetained(Replica replica, Caller caller, ResumeToken position) {

@@ -2,6 +2,7 @@ package io.raftgraph.engine.write;
 
 import io.micrometer.core.instrument.Counter;
 import io.raftgraph.engine.clock.ClusterClock;
+import io.raftgraph.engine.clock.HeldBackTimes;
 import io.raftgraph.engine.lifecycle.Deletions;
 import io.raftgraph.engine.mirror.InboundFlush;
 import io.raftgraph.engine.mirror.MirrorSender;
@@ -63,8 +64,9 @@ final class ShardWriteHandler {
   private void updateTimes(Replicas replicas) {
     window.sampleClock();
     for (Replica replica : replicas.getAll()) {
-      if (replica.isWritable()) {
+      if (replica.isWritable() && clock.isConfirmed()) {
         resetFutureTime(replica);
+        HeldBackTimes.endPeriod(replica.getEvaluator(), clock.getTimeMs());
       }
       window.expireOutcomes(replica);
     }

@@ -65,6 +65,7 @@ final class CommitObserver implements ReplicaListener {
 
   private final Scheduler scheduler;
   private final Coverage coverage;
+  private final DeduplicationChecker deduplication = new DeduplicationChecker();
 
   private long unmirroredChangeCount;
 
@@ -222,6 +223,7 @@ final class CommitObserver implements ReplicaListener {
 
       if (entry.type() == Entry.COMMAND) {
         addChanges(group, entry);
+        deduplication.checkCommit(replica, entry);
         RetentionFloor previousFloor =
             group.floorsByHistory.put(
                 replica.getHistoryId(), RetentionFloor.read(replica.getState()));

@@ -10,14 +10,11 @@ import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.Change;
 import io.raftgraph.protocol.v1.EdgeTtl;
 import io.raftgraph.protocol.v1.Problem;
-import io.raftgraph.protocol.v1.RoutingRequest;
-import io.raftgraph.protocol.v1.RoutingResponse;
 import io.raftgraph.protocol.v1.StatusRequest;
 import io.raftgraph.protocol.v1.StatusResponse;
 import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.protocol.v1.WriteRequest;
 import io.raftgraph.protocol.v1.WriteResponse;
-import io.raftgraph.testing.ExpectedFailure;
 import io.raftgraph.testing.simulation.BlockingCluster;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -96,24 +93,6 @@ final class ClockErrorTest {
             "The clock of node 1 is 1h "
                 + (errorHours > 0 ? "ahead of" : "behind")
                 + " cluster time.");
-  }
-
-  @Test
-  @ExpectedFailure(
-      "one slow clock sets cluster time if only a bare majority returns from a downtime")
-  void slowClockInABareMajorityDoesNotSetClusterTime() {
-    try (BlockingCluster restarted = new BlockingCluster(1, Map.of())) {
-      restarted.runFor(Duration.ofSeconds(10));
-      restarted.crashNode(1, Duration.ofSeconds(30));
-      restarted.crashNode(2, Duration.ofSeconds(30));
-      restarted.crashNode(3, Duration.ofHours(1));
-      restarted.setClockError(2, Duration.ofSeconds(-25));
-      restarted.runFor(Duration.ofSeconds(45));
-
-      RoutingResponse routing =
-          restarted.call(RoutingRequest.getDefaultInstance(), RoutingResponse.parser());
-      assertThat(restarted.getTrueTimeMs() - routing.getClusterTimeMs()).isLessThan(2000);
-    }
   }
 
   @Test

@@ -1,0 +1,118 @@
+package io.raftgraph.engine.clock;
+
+import io.raftgraph.graph.state.Evaluator;
+import io.raftgraph.graph.state.ShardState;
+import io.raftgraph.graph.state.SystemValue;
+import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.protocol.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Logs the periods in which a shard's commit times may have been too early, because no majority of
+ * the clocks had confirmed cluster time. A start by time within such a period moves back.
+ */
+public final class HeldBackTimes {
+  private static final String KEY = "clock/held-back-times";
+  private static final int MAX_PERIOD_COUNT = 16;
+  private static final long NO_END = Long.MAX_VALUE;
+
+  /**
+   * No change of the period has a commit time before {@code startMs}, a true time after {@code
+   * endMs}, or a difference of the two above {@code maxLagMs}.
+   */
+  private record Period(long startMs, long endMs, long maxLagMs) {
+    Period merge(Period other) {
+      return new Period(
+          Math.min(startMs, other.startMs),
+          Math.max(endMs, other.endMs),
+          Math.max(maxLagMs, other.maxLagMs));
+    }
+  }
+
+  private final ClusterClock clock;
+  private long entryTimeMs;
+  private long entryMaxLagMs;
+
+  /** Each leader needs its own instance. */
+  public HeldBackTimes(ClusterClock clock) {
+    this.clock = clock;
+  }
+
+  /**
+   * Returns a commit time that no change has preceded whose true time is at least {@code timeMs}.
+   */
+  public static long getStartTimeMs(ShardState state, long timeMs) {
+    long startTimeMs = timeMs;
+    for (Period period : decodePeriods(state.getSystemValue(KEY))) {
+      if (period.startMs < timeMs && timeMs <= period.endMs) {
+        startTimeMs = Math.min(startTimeMs, Math.max(period.startMs, timeMs - period.maxLagMs));
+      }
+    }
+    return startTimeMs;
+  }
+
+  /** Ends the running period, if there is one. {@code confirmedTimeMs} is cluster time. */
+  public static void endPeriod(Evaluator evaluator, long confirmedTimeMs) {
+    List<Period> periods = decodePeriods(evaluator.getSystemValue(KEY));
+    if (isRunning(periods)) {
+      Period last = periods.removeLast();
+      periods.add(new Period(last.startMs, confirmedTimeMs, last.maxLagMs));
+      logPeriods(evaluator, periods);
+    }
+  }
+
+  /** Returns the time for a new entry, as {@link ClusterClock#getTimeForLogMs} does. */
+  public long readEntryTimeMs() {
+    // In this order, a concurrent confirmation cannot pair an early time with no lag.
+    entryMaxLagMs = clock.getMaxLagMs();
+    entryTimeMs = clock.getTimeForLogMs();
+    return entryTimeMs;
+  }
+
+  /** Must be called for each new entry, before its first change. */
+  public void recordEntry(Evaluator evaluator) {
+    if (entryMaxLagMs <= ClusterClock.TOLERANCE_MS || entryTimeMs == 0) {
+      return;
+    }
+    List<Period> periods = decodePeriods(evaluator.getSystemValue(KEY));
+    // The headroom keeps the noise of the clock samples out of the log.
+    Period period = new Period(entryTimeMs, NO_END, entryMaxLagMs + ClusterClock.TOLERANCE_MS);
+    if (isRunning(periods)) {
+      Period last = periods.removeLast();
+      if (last.startMs <= entryTimeMs && last.maxLagMs >= entryMaxLagMs) {
+        return;
+      }
+      period = period.merge(last);
+    }
+    periods.add(period);
+    if (periods.size() > MAX_PERIOD_COUNT) {
+      Period oldest = periods.removeFirst();
+      periods.set(0, oldest.merge(periods.getFirst()));
+    }
+    logPeriods(evaluator, periods);
+  }
+
+  private static boolean isRunning(List<Period> periods) {
+    return !periods.isEmpty() && periods.getLast().endMs == NO_END;
+  }
+
+  private static List<Period> decodePeriods(@Nullable SystemValue value) {
+    List<Period> periods = new ArrayList<>();
+    if (value != null) {
+      for (WireReader input = new WireReader(value.bytes()); input.hasRemaining(); ) {
+        periods.add(new Period(input.readLong(), input.readLong(), input.readLong()));
+      }
+    }
+    return periods;
+  }
+
+  private static void logPeriods(Evaluator evaluator, List<Period> periods) {
+    WireWriter output = new WireWriter();
+    for (Period period : periods) {
+      output.writeLong(period.startMs).writeLong(period.endMs).writeLong(period.maxLagMs);
+    }
+    evaluator.setSystemValue(KEY, output.toByteArray());
+  }
+}

@@ -1,0 +1,69 @@
+package io.raftgraph.testing.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.raftgraph.client.Mutations;
+import io.raftgraph.protocol.v1.Change;
+import io.raftgraph.protocol.v1.SubscribeRequest;
+import io.raftgraph.protocol.v1.WriteResponse;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class StartByTimeTest {
+  @AutoClose private final BlockingCluster cluster = new BlockingCluster(1, Map.of());
+
+  /** A bare majority cannot tell one slow clock from one fast clock, so both may start early. */
+  @ParameterizedTest
+  @ValueSource(ints = {-25, 25, 86_400})
+  void wrongClockInABareMajorityHidesNoChange(int errorSeconds) {
+    cluster.runFor(Duration.ofSeconds(5));
+    putVertex("before");
+    cluster.runFor(Duration.ofSeconds(5));
+    cluster.crashNode(1, Duration.ofSeconds(30));
+    cluster.crashNode(2, Duration.ofSeconds(30));
+    cluster.crashNode(3, Duration.ofSeconds(90));
+    cluster.setClockError(2, Duration.ofSeconds(errorSeconds));
+    cluster.runFor(Duration.ofSeconds(45));
+
+    long heldBackTimeMs = putVertex("held-back");
+    assertThat(readLabels(heldBackTimeMs)).containsExactly("held-back");
+
+    cluster.runFor(Duration.ofSeconds(60));
+    long confirmedTimeMs = putVertex("confirmed");
+    assertThat(readLabels(heldBackTimeMs)).containsExactly("held-back", "confirmed");
+    assertThat(readLabels(confirmedTimeMs)).containsExactly("confirmed");
+  }
+
+  @Test
+  void timeInSecondsIsRefused() {
+    var subscriber =
+        cluster.subscribe(1, SubscribeRequest.newBuilder().setFromTimeMs(1_799_537_251));
+    cluster.runFor(Duration.ofSeconds(3));
+
+    assertThat(subscriber.error.getMessage()).contains("from_time_ms", "seconds");
+  }
+
+  /** Returns a true time shortly before the write. */
+  private long putVertex(String label) {
+    long timeMs = cluster.getTrueTimeMs();
+    cluster.runFor(Duration.ofMillis(100));
+    cluster.call(
+        1,
+        Mutations.createRequest(
+            Mutations.putVertex(BlockingCluster.findVertex(label, 0), Map.of())),
+        WriteResponse.parser());
+    return timeMs;
+  }
+
+  private List<String> readLabels(long fromTimeMs) {
+    var subscriber = cluster.subscribe(1, SubscribeRequest.newBuilder().setFromTimeMs(fromTimeMs));
+    cluster.runFor(Duration.ofSeconds(2));
+    assertThat(subscriber.error.getMessage()).isEmpty();
+    return subscriber.changes.stream().map(Change::getVertex).map(id -> id.getLabel()).toList();
+  }
+}
