@@ -25,6 +25,7 @@ final class RowWriter {
         WriteRequest.newBuilder()
             .setTimeoutMs(TIMEOUT_MS)
             .setAllowLargeTimestamps(true)
+            .setAllowSmallTimestamps(true)
             .setWriterId(restore.getBackupId())
             .setWriterEpoch(restore.getEpoch());
     this.client = client;

@@ -57,6 +57,7 @@ final class ConversionPipeline {
   private static MutationValidator createValidator() {
     MutationValidator validator = new MutationValidator();
     validator.setAllowsLargeTimestamps(RowBatch.REQUEST_OPTIONS.getAllowLargeTimestamps());
+    validator.setAllowsSmallTimestamps(RowBatch.REQUEST_OPTIONS.getAllowSmallTimestamps());
     return validator;
   }
 

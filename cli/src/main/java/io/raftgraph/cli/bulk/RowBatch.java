@@ -15,7 +15,7 @@ final class RowBatch {
    * An export may hold any stored timestamp. {@link TimestampParser} checks those of other files.
    */
   static final WriteRequest REQUEST_OPTIONS =
-      WriteRequest.newBuilder().setAllowLargeTimestamps(true).build();
+      WriteRequest.newBuilder().setAllowLargeTimestamps(true).setAllowSmallTimestamps(true).build();
 
   private final InputFile file;
   private final long vertexHash;

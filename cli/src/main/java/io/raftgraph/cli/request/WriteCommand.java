@@ -43,6 +43,11 @@ public final class WriteCommand implements Callable<Integer> {
       description = "For a retry: refuses it if its first attempt may have been forgotten.")
   @Nullable Long firstAttemptTimeMs;
 
+  @Option(
+      names = "--allow-small-timestamps",
+      description = "Accepts times from 10^9 to 10^10 ms, which are refused as probable seconds.")
+  boolean allowsSmallTimestamps;
+
   @Mixin JsonRequestOptions json = new JsonRequestOptions();
   @Mixin ClientOptions connection = new ClientOptions();
   @Mixin OutputOptions output = new OutputOptions();
@@ -55,6 +60,9 @@ public final class WriteCommand implements Callable<Integer> {
     }
     if (requestId != null) {
       request.setRequestId(requestId);
+    }
+    if (allowsSmallTimestamps) {
+      request.setAllowSmallTimestamps(true);
     }
     if (firstAttemptTimeMs != null) {
       request.setFirstAttemptTimeMs(firstAttemptTimeMs);

@@ -4,6 +4,7 @@ import static io.raftgraph.engine.query.QueryValidator.require;
 import static io.raftgraph.engine.query.QueryValidator.requireAtMost;
 
 import io.raftgraph.protocol.Limits;
+import io.raftgraph.protocol.Timestamps;
 import io.raftgraph.protocol.v1.Direction;
 import io.raftgraph.protocol.v1.EdgeCount;
 import io.raftgraph.protocol.v1.Share;
@@ -39,6 +40,10 @@ final class StepValidator {
         !step.hasFromMs() || !step.hasToMs() || step.getFromMs() <= step.getToMs(),
         "from_ms",
         "must not exceed to_ms");
+    Timestamps.checkNotInSeconds("from_ms", step.getFromMs(), step.getAllowSmallTimestamps());
+    Timestamps.checkNotInSeconds("to_ms", step.getToMs(), step.getAllowSmallTimestamps());
+    // A large to_ms is a common way to leave the window open.
+    Timestamps.checkNotTooLarge("from_ms", step.getFromMs(), step.getAllowLargeTimestamps());
     require(step.getMaxDegree() >= 0, "max_degree", "must be less than 2^63");
     requireAtMost(step.getMaxHops(), QueryValidator.MAX_HOP_COUNT, "max_hops", "hops");
     require(

@@ -22,6 +22,7 @@ final class RequestEnvelope {
   boolean allowsPartial;
   boolean isIdUnique;
   boolean allowsLargeTimestamps;
+  boolean allowsSmallTimestamps;
 
   private final FieldCursor fields = new FieldCursor(WriteRequest.getDescriptor());
 
@@ -70,6 +71,7 @@ final class RequestEnvelope {
     allowsPartial = false;
     isIdUnique = false;
     allowsLargeTimestamps = false;
+    allowsSmallTimestamps = false;
     fields.wrap(request);
     while (fields.next()) {
       switch (fields.fieldNumber()) {
@@ -83,6 +85,8 @@ final class RequestEnvelope {
         case WriteRequest.REQUEST_ID_IS_UNIQUE_FIELD_NUMBER -> isIdUnique = fields.number() != 0;
         case WriteRequest.ALLOW_LARGE_TIMESTAMPS_FIELD_NUMBER ->
             allowsLargeTimestamps = fields.number() != 0;
+        case WriteRequest.ALLOW_SMALL_TIMESTAMPS_FIELD_NUMBER ->
+            allowsSmallTimestamps = fields.number() != 0;
         case WriteRequest.WRITER_ID_FIELD_NUMBER -> writerId = fields.number();
         case WriteRequest.WRITER_EPOCH_FIELD_NUMBER -> writerEpoch = fields.number();
         default ->

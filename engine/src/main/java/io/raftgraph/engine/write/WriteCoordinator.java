@@ -140,6 +140,7 @@ final class WriteCoordinator {
     RequestRules rules = request.mutationCount > 1 ? new RequestRules(request.allowsPartial) : null;
     int bodyHash = 0;
     validator.setAllowsLargeTimestamps(request.allowsLargeTimestamps);
+    validator.setAllowsSmallTimestamps(request.allowsSmallTimestamps);
     try {
       for (int index = 0; index < request.mutationCount; index++) {
         MutationView mutation = validator.validate(request.readMutation(), index);

@@ -1,7 +1,6 @@
 package io.raftgraph.graph.mutation;
 
 import io.raftgraph.graph.store.Slice;
-import io.raftgraph.protocol.Limits;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ErrorCode;
 
@@ -11,15 +10,6 @@ public final class FieldChecks {
 
   public static RaftGraphException createInvalidError(String field, String problem) {
     return new RaftGraphException(ErrorCode.INVALID_ARGUMENT, field + " " + problem);
-  }
-
-  /** Returns the error for a time above {@link Limits#MAX_TIMESTAMP_MS}. */
-  public static RaftGraphException createTimeUnitError(String field) {
-    return createInvalidError(
-        field,
-        "exceeds "
-            + Limits.MAX_TIMESTAMP_MS
-            + " (the year 9999); its unit is milliseconds since 1970, not microseconds or nanoseconds");
   }
 
   public static void checkSize(String field, int byteCount, int maxBytes) {

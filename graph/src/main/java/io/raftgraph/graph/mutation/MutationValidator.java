@@ -8,6 +8,7 @@ import com.google.protobuf.DiscardUnknownFieldsParser;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.Limits;
 import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.Timestamps;
 import io.raftgraph.protocol.v1.Change.Cause;
 import io.raftgraph.protocol.v1.DeleteEdge;
 import io.raftgraph.protocol.v1.DeleteEdges;
@@ -42,10 +43,16 @@ public final class MutationValidator {
   private int timestampMerge;
   private int kindBytes;
   private boolean allowsLargeTimestamps;
+  private boolean allowsSmallTimestamps;
 
   /** Sets {@code WriteRequest.allow_large_timestamps} for the following mutations. */
   public void setAllowsLargeTimestamps(boolean allowsLargeTimestamps) {
     this.allowsLargeTimestamps = allowsLargeTimestamps;
+  }
+
+  /** Sets {@code WriteRequest.allow_small_timestamps} for the following mutations. */
+  public void setAllowsSmallTimestamps(boolean allowsSmallTimestamps) {
+    this.allowsSmallTimestamps = allowsSmallTimestamps;
   }
 
   /**
@@ -180,9 +187,7 @@ public final class MutationValidator {
     }
     view.keepsLaterTimestamp = timestampMerge == PutEdge.TimestampMerge.MAX_VALUE;
     view.keepsTimestamp = timestampMerge == PutEdge.TimestampMerge.KEEP_VALUE;
-    if (view.timestampMs > Limits.MAX_TIMESTAMP_MS && !allowsLargeTimestamps) {
-      throw FieldChecks.createTimeUnitError("timestamp_ms");
-    }
+    checkTimeUnit("timestamp_ms", view.timestampMs);
     // Windows exclude their upper bound, so no window could select this timestamp.
     if (view.timestampMs == Long.MAX_VALUE) {
       throw createInvalidError("timestamp_ms", "must be less than " + Long.MAX_VALUE);
@@ -198,13 +203,19 @@ public final class MutationValidator {
     if (delete.hasFromMs() && delete.hasToMs() && delete.getFromMs() > delete.getToMs()) {
       throw createInvalidError("from_ms", "must not exceed to_ms");
     }
-    if (delete.getToMs() > Limits.MAX_TIMESTAMP_MS && delete.getToMs() != Long.MAX_VALUE) {
-      throw FieldChecks.createTimeUnitError("to_ms");
+    checkTimeUnit("from_ms", delete.getFromMs());
+    if (delete.getToMs() != Long.MAX_VALUE) {
+      checkTimeUnit("to_ms", delete.getToMs());
     }
     for (String label : delete.getLabelsList()) {
       checkRequiredText("an element of labels", Slice.of(label), Limits.MAX_LABEL_BYTES);
     }
     view.selector.wrap(delete.toByteArray());
+  }
+
+  private void checkTimeUnit(String field, long timeMs) {
+    Timestamps.checkNotInSeconds(field, timeMs, allowsSmallTimestamps);
+    Timestamps.checkNotTooLarge(field, timeMs, allowsLargeTimestamps);
   }
 
   private VertexIdEncoder getDecidingVertex() {

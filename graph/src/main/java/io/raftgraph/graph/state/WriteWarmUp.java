@@ -145,7 +145,7 @@ public final class WriteWarmUp {
         .setLabel("edge")
         .setTarget(createVertex(random))
         .setKey(Long.toHexString(random.nextLong()))
-        .setTimestampMs((long) Integer.MAX_VALUE + index + random.nextInt(100))
+        .setTimestampMs((1L << 40) + index + random.nextInt(100))
         .addProperties(Property.newBuilder().setName("number").setIntegerValue(index + 1L))
         .addProperties(Property.newBuilder().setName("text").setStringValue("value"))
         .build();

@@ -14,6 +14,7 @@ import io.raftgraph.protocol.v1.ListEdgeTtlsRequest;
 import io.raftgraph.protocol.v1.ListEdgeTtlsResponse;
 import io.raftgraph.protocol.v1.Mutation;
 import io.raftgraph.protocol.v1.MutationResult.Outcome;
+import io.raftgraph.protocol.v1.TraverseRequest;
 import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.protocol.v1.WriteRequest;
 import io.raftgraph.protocol.v1.WriteResponse;
@@ -72,6 +73,40 @@ class LifecycleInterfacesIT extends SharedClusterBase {
     api.sendRequest(
         cluster, WriteRequest.newBuilder().addMutations(put).setAllowLargeTimestamps(true).build());
     assertThat(graph.countEdges(hub)).isPositive();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void timesInSecondsAreRefusedUnlessTheyAreAllowed(ClientInterface api) {
+    VertexId hub = createAccount("seconds-" + api);
+    long timeS = 1_799_537_251;
+    Mutation put = Mutations.putEdge(hub, "paid", hub, "", timeS, Map.of());
+    Mutation.Builder delete =
+        Mutations.deleteEdges(hub, DeleteEdges.Direction.OUT, List.of()).toBuilder();
+    delete.getDeleteEdgesBuilder().setFromMs(timeS);
+    WriteRequest allowed = WriteRequest.newBuilder().setAllowSmallTimestamps(true).build();
+
+    assertThatThrownBy(() -> sendMutation(api, put))
+        .hasMessageContainingAll("timestamp_ms", "not seconds", "allow_small_timestamps");
+    assertThat(graph.countEdges(hub)).isZero();
+    api.sendRequest(cluster, allowed.toBuilder().addMutations(put).build());
+
+    // An update without a timestamp needs no option.
+    Mutation.Builder update =
+        Mutations.putEdge(hub, "paid", hub, "", Map.of("risk", 1)).toBuilder();
+    sendMutation(api, update.build());
+    TraverseRequest.Builder read =
+        TraverseRequest.newBuilder().addStart(hub).setResult(TraverseRequest.Result.EDGES);
+    read.addStepsBuilder().setFromMs(timeS).setToMs(timeS + 1);
+    assertThatThrownBy(() -> cluster.getClient().traverse(read.build()))
+        .hasMessageContainingAll("from_ms", "not seconds");
+    read.getStepsBuilder(0).setAllowSmallTimestamps(true);
+    assertThat(cluster.getClient().traverse(read.build()).getEdgesList()).hasSize(1);
+
+    assertThatThrownBy(() -> sendMutation(api, delete.build()))
+        .hasMessageContainingAll("from_ms", "not seconds");
+    api.sendRequest(cluster, allowed.toBuilder().addMutations(delete).build());
+    assertThat(graph.countEdges(hub)).isZero();
   }
 
   @ParameterizedTest
