@@ -19,6 +19,7 @@
     <module>raft</module>
     <module>storage</module>
     <module>graph</module>
+    <module>cypher</module>
     <module>engine</module>
     <module>server</module>
     <module>bench</module>
@@ -98,6 +99,11 @@
       <dependency>
         <groupId>io.raftgraph</groupId>
         <artifactId>raftgraph-graph</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.raftgraph</groupId>
+        <artifactId>raftgraph-cypher</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

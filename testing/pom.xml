@@ -16,6 +16,11 @@
     </dependency>
     <dependency>
       <groupId>io.raftgraph</groupId>
+      <artifactId>raftgraph-cypher</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.raftgraph</groupId>
       <artifactId>raftgraph-examples</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

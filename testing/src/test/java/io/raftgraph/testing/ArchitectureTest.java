@@ -28,6 +28,7 @@ class ArchitectureTest {
           "raft",
           "storage",
           "graph",
+          "cypher",
           "engine",
           "server",
           "bench",
@@ -39,7 +40,7 @@ class ArchitectureTest {
           .withImportOption(location -> !location.contains("/protocol/v1/"))
           .importPackages("io.raftgraph");
   private static final String[] DETERMINISTIC_PACKAGES =
-      toPackages(Stream.of("raft", "storage", "graph", "engine"));
+      toPackages(Stream.of("raft", "storage", "graph", "cypher", "engine"));
 
   private static String[] toPackages(Stream<String> modules) {
     return modules.map(module -> "io.raftgraph." + module + "..").toArray(String[]::new);
@@ -52,6 +53,7 @@ class ArchitectureTest {
     "raft, ''",
     "storage, ''",
     "graph, protocol storage",
+    "cypher, ''",
     "engine, protocol storage graph raft",
     "server, protocol storage graph raft engine",
     "bench, protocol client",
@@ -82,6 +84,17 @@ class ArchitectureTest {
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage("io.netty..", "io.grpc.netty")
+        .check(CLASSES);
+  }
+
+  @Test
+  void onlyTheCypherParserPackageUsesTheParserLibrary() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("io.raftgraph.cypher.parser")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage("org.neo4j..", "org.antlr..")
         .check(CLASSES);
   }
 

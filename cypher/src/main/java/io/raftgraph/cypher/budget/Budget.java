@@ -1,0 +1,204 @@
+package io.raftgraph.cypher.budget;
+
+import static io.raftgraph.cypher.value.Null.NULL;
+
+import io.raftgraph.cypher.error.CypherException;
+import io.raftgraph.cypher.error.ErrorKind;
+import io.raftgraph.cypher.value.Edge;
+import io.raftgraph.cypher.value.GraphPath;
+import io.raftgraph.cypher.value.ValueType;
+import io.raftgraph.cypher.value.Values;
+import io.raftgraph.cypher.value.VertexId;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
+
+/**
+ * What one statement has consumed. The statement's thread owns it; only {@link #cancel} may be
+ * called by another.
+ */
+public final class Budget {
+  /** Bounds the recursion of every function that walks a value. */
+  public static final int MAX_VALUE_DEPTH = 64;
+
+  private static final int STEPS_PER_CHECK = 256;
+  private static final int CHARACTERS_PER_STEP = 16;
+  private static final long TIME_SLICE_NS = 1_000_000;
+  private static final int OBJECT_BYTES = 24;
+
+  private final Limits limits;
+  private final LongSupplier clockNs;
+  private final Runnable onTimeSliceEnd;
+  private final long startNs;
+  private long sliceStartNs;
+  private long stepsUntilCheck;
+  private long retainedBytes;
+  private long temporaryBytes;
+  private long edgesExamined;
+  private long verticesScanned;
+  private volatile boolean cancelled;
+
+  /**
+   * Starts the timeout. {@code onTimeSliceEnd} runs on the statement's thread about once per
+   * millisecond, and may yield or park it to give other statements priority.
+   */
+  public Budget(Limits limits, LongSupplier clockNs, Runnable onTimeSliceEnd) {
+    this.limits = limits;
+    this.clockNs = clockNs;
+    this.onTimeSliceEnd = onTimeSliceEnd;
+    startNs = clockNs.getAsLong();
+    sliceStartNs = startNs;
+  }
+
+  public void cancel() {
+    cancelled = true;
+  }
+
+  /** Counts work. Every loop whose length depends on data calls this. */
+  public void countSteps(long stepCount) {
+    stepsUntilCheck -= stepCount;
+    if (stepsUntilCheck < 0) {
+      checkDeadline();
+    }
+  }
+
+  /** Counts an operation whose cost may grow with the size of {@code operand}. */
+  public void countOperand(Object operand) {
+    countSteps(
+        switch (operand) {
+          case Long _ -> 1;
+          case String text -> 1 + text.length() / CHARACTERS_PER_STEP;
+          case List<?> _, Map<?, ?> _ -> STEPS_PER_CHECK;
+          default -> 1;
+        });
+  }
+
+  /** Throws if the statement is cancelled or has timed out. */
+  public void checkDeadline() {
+    stepsUntilCheck = STEPS_PER_CHECK;
+    if (cancelled) {
+      throw new CypherException(ErrorKind.CANCELLED, "The statement was cancelled");
+    }
+    long nowNs = clockNs.getAsLong();
+    if (nowNs - startNs > limits.timeout().toNanos()) {
+      throw new CypherException(
+          ErrorKind.TIMED_OUT,
+          "The statement exceeded its timeout of " + limits.timeout().toMillis() + " ms");
+    }
+    if (nowNs - sliceStartNs > TIME_SLICE_NS) {
+      onTimeSliceEnd.run();
+      sliceStartNs = clockNs.getAsLong();
+    }
+  }
+
+  public Duration getRemainingTime() {
+    return limits.timeout().minusNanos(clockNs.getAsLong() - startNs);
+  }
+
+  public Limits getLimits() {
+    return limits;
+  }
+
+  public long getRemainingEdges() {
+    return limits.maxEdgesExamined() - edgesExamined;
+  }
+
+  public long getEdgesExamined() {
+    return edgesExamined;
+  }
+
+  public void countEdges(long edgeCount) {
+    edgesExamined += edgeCount;
+    checkLimit(edgesExamined, limits.maxEdgesExamined(), "examined edges");
+    countSteps(edgeCount);
+  }
+
+  public void countScannedVertices(long vertexCount) {
+    verticesScanned += vertexCount;
+    checkLimit(verticesScanned, limits.maxVerticesScanned(), "scanned vertices");
+    countSteps(vertexCount);
+  }
+
+  /** Charges {@code bytes} until they are released, and returns them. */
+  public long retain(long bytes) {
+    checkAllocation((double) bytes);
+    retainedBytes += bytes;
+    return bytes;
+  }
+
+  public void release(long bytes) {
+    retainedBytes -= bytes;
+  }
+
+  /**
+   * Throws unless {@code bytes} more fit the memory limit. It takes a double, so that a caller's
+   * product cannot overflow.
+   */
+  public void checkAllocation(double bytes) {
+    checkLimit(
+        (long) ((double) (retainedBytes + temporaryBytes) + bytes),
+        limits.maxMemoryBytes(),
+        "bytes of memory");
+  }
+
+  /** Returns the size of the intermediate values of the expressions that are being evaluated. */
+  public long getTemporaryBytes() {
+    return temporaryBytes;
+  }
+
+  public void setTemporaryBytes(long bytes) {
+    temporaryBytes = bytes;
+    checkAllocation(0);
+  }
+
+  /** Estimates the size of {@code element} within a list, where it is one level deeper. */
+  public long estimateElementBytes(Object element) {
+    return estimateBytes(element, 1);
+  }
+
+  /** Estimates the heap size of {@code value}. A part that occurs twice counts twice. */
+  public long estimateBytes(Object value) {
+    return estimateBytes(value, 0);
+  }
+
+  private long estimateBytes(Object value, int depth) {
+    checkLimit(depth, MAX_VALUE_DEPTH, "levels of nested lists and maps");
+    return switch (ValueType.of(value)) {
+      case NULL, BOOLEAN -> 4;
+      case INTEGER, FLOAT -> OBJECT_BYTES;
+      case STRING -> 2L * OBJECT_BYTES + ((String) value).length();
+      case VERTEX -> 3L * OBJECT_BYTES + ((VertexId) value).key().length();
+      case EDGE ->
+          8L * OBJECT_BYTES
+              + ((Edge) value).id().key().length()
+              + estimateBytes(((Edge) value).properties(), 0);
+      case PATH ->
+          estimateBytes(((GraphPath) value).vertices(), 0)
+              + estimateBytes(((GraphPath) value).edges(), 0);
+      case LIST -> estimateCollectionBytes(Values.asList(value), depth);
+      case MAP ->
+          2L * OBJECT_BYTES * Values.asMap(value).size()
+              + estimateCollectionBytes(Values.asMap(value).values(), depth);
+      default -> 3L * OBJECT_BYTES;
+    };
+  }
+
+  private long estimateCollectionBytes(Collection<Object> elements, int depth) {
+    countSteps(elements.size());
+    long bytes = OBJECT_BYTES;
+    for (Object element : elements) {
+      bytes += estimateBytes(element, depth + 1);
+      checkLimit(bytes, limits.maxMemoryBytes(), "bytes of memory");
+    }
+    return bytes;
+  }
+
+  private static void checkLimit(long amount, long limit, String unit) {
+    if (amount > limit) {
+      throw new CypherException(
+          ErrorKind.LIMIT_EXCEEDED, "The statement exceeded its limit of " + limit + " " + unit);
+    }
+  }
+}

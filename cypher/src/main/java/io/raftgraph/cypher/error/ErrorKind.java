@@ -1,0 +1,69 @@
+package io.raftgraph.cypher.error;
+
+/** The cause of a failure. Syntax errors carry the names that the openCypher TCK gives them. */
+public enum ErrorKind {
+  UNEXPECTED_SYNTAX,
+  INVALID_NUMBER_LITERAL,
+  INTEGER_OVERFLOW,
+  FLOATING_POINT_OVERFLOW,
+  INVALID_UNICODE_LITERAL,
+  INVALID_UNICODE_CHARACTER,
+  INVALID_RELATIONSHIP_PATTERN,
+  INVALID_CLAUSE_COMPOSITION,
+  UNDEFINED_VARIABLE,
+  VARIABLE_ALREADY_BOUND,
+  VARIABLE_TYPE_CONFLICT,
+  RELATIONSHIP_UNIQUENESS_VIOLATION,
+  NO_SINGLE_RELATIONSHIP_TYPE,
+  REQUIRES_DIRECTED_RELATIONSHIP,
+  CREATING_VAR_LENGTH,
+  INVALID_PARAMETER_USE,
+  INVALID_DELETE,
+  INVALID_ARGUMENT_TYPE,
+  INVALID_NUMBER_OF_ARGUMENTS,
+  UNKNOWN_FUNCTION,
+  INVALID_AGGREGATION,
+  NESTED_AGGREGATION,
+  AMBIGUOUS_AGGREGATION_EXPRESSION,
+  NON_CONSTANT_EXPRESSION,
+  NEGATIVE_INTEGER_ARGUMENT,
+  COLUMN_NAME_CONFLICT,
+  NO_EXPRESSION_ALIAS,
+  NO_VARIABLES_IN_SCOPE,
+  DIFFERENT_COLUMNS_IN_UNION,
+  /** The statement exceeds a limit on its length or nesting. */
+  STATEMENT_TOO_COMPLEX,
+  /** Valid Cypher that is outside the supported subset. The message names the feature. */
+  UNSUPPORTED("ClientError.Statement.UnsupportedOperationError"),
+  PROCEDURE_NOT_FOUND("ClientError.Procedure.ProcedureNotFound"),
+  MISSING_PARAMETER("ClientError.Statement.ParameterMissing"),
+  TYPE_ERROR("ClientError.Statement.TypeError"),
+  ARGUMENT_ERROR("ClientError.Statement.ArgumentError"),
+  ARITHMETIC_ERROR("ClientError.Statement.ArithmeticError"),
+  SEMANTIC_ERROR("ClientError.Statement.SemanticError"),
+  ENTITY_NOT_FOUND("ClientError.Statement.EntityNotFound"),
+  CONSTRAINT_VIOLATION("ClientError.Schema.ConstraintValidationFailed"),
+  /** A budget is exhausted. It is not transient, because a driver's retry would fail again. */
+  LIMIT_EXCEEDED("ClientError.Statement.ArgumentError"),
+  TIMED_OUT("ClientError.Transaction.TransactionTimedOut"),
+  CANCELLED("ClientError.Transaction.Terminated"),
+  /** The transaction has several deciding vertices, and does not allow a partial result. */
+  NOT_ATOMIC("ClientError.Statement.UnsupportedOperationError"),
+  /** An expected version did not match, and nothing was applied. Drivers retry it. */
+  WRITE_CONFLICT("TransientError.Transaction.Outdated");
+
+  private final String statusCode;
+
+  ErrorKind() {
+    this("ClientError.Statement.SyntaxError");
+  }
+
+  ErrorKind(String statusCode) {
+    this.statusCode = "Neo." + statusCode;
+  }
+
+  /** Returns the code for a Bolt {@code FAILURE} message. */
+  public String getStatusCode() {
+    return statusCode;
+  }
+}

@@ -1,0 +1,211 @@
+package io.raftgraph.cypher.execution;
+
+import static io.raftgraph.cypher.value.Null.NULL;
+
+import io.raftgraph.cypher.error.CypherException;
+import io.raftgraph.cypher.error.ErrorKind;
+import io.raftgraph.cypher.graph.DataMapping;
+import io.raftgraph.cypher.semantic.BoundClause;
+import io.raftgraph.cypher.semantic.Update;
+import io.raftgraph.cypher.transaction.GraphWriter;
+import io.raftgraph.cypher.value.Edge;
+import io.raftgraph.cypher.value.GraphPath;
+import io.raftgraph.cypher.value.Null;
+import io.raftgraph.cypher.value.StaticType;
+import io.raftgraph.cypher.value.Values;
+import io.raftgraph.cypher.value.VertexId;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The operators that write. Each holds all its input before it writes, and all its output until it
+ * has written, so that no clause sees the writes of a later one or a part of an earlier one's.
+ */
+final class WriteOperators {
+  private interface Action {
+    void apply(Object[] slots, Execution execution);
+  }
+
+  /** Applies the writes for {@code input}, and adds the resulting rows to {@code output}. */
+  private interface Writer {
+    void write(List<Row> input, RowBuffer output, Execution execution);
+  }
+
+  private WriteOperators() {}
+
+  static RowOperator createWrite(List<List<Update>> clauses, TermCompiler terms) {
+    List<Action> actions =
+        clauses.stream().map(updates -> compileUpdates(updates, false, terms)).toList();
+    return createEager(
+        (input, output, execution) -> {
+          for (Action action : actions) {
+            for (Row row : input) {
+              action.apply(row.slots(), execution);
+            }
+          }
+          output.getRows().addAll(input);
+        });
+  }
+
+  /** Each row's match sees what the rows before it have created. */
+  static RowOperator createMerge(Pipeline match, BoundClause.Merge merge, TermCompiler terms) {
+    Action creation = compileUpdates(merge.creation(), true, terms);
+    Action onCreate = compileUpdates(merge.onCreate(), false, terms);
+    Action onMatch = compileUpdates(merge.onMatch(), false, terms);
+    return createEager(
+        (input, output, execution) -> {
+          for (Row row : input) {
+            int firstIndex = output.getRows().size();
+            match.run(
+                execution, List.of(row), found -> output.add(new Row(found.slots(), row.group())));
+            List<Row> matches = output.getRows().subList(firstIndex, output.getRows().size());
+            matches.forEach(found -> onMatch.apply(found.slots(), execution));
+            if (matches.isEmpty()) {
+              creation.apply(row.slots(), execution);
+              onCreate.apply(row.slots(), execution);
+              output.add(row);
+            }
+          }
+        });
+  }
+
+  static RowOperator createCall(Pipeline pipeline, boolean returnsRows) {
+    return createEager(
+        (input, output, execution) -> {
+          for (Row row : input) {
+            pipeline.run(
+                execution,
+                List.of(row),
+                result -> {
+                  if (returnsRows) {
+                    output.add(new Row(result.slots(), row.group()));
+                  }
+                });
+            if (!returnsRows) {
+              output.getRows().add(row);
+            }
+          }
+        });
+  }
+
+  private static RowOperator createEager(Writer writer) {
+    return (execution, _, downstream) ->
+        new Sink() {
+          private final RowBuffer input = new RowBuffer(execution.getBudget());
+
+          @Override
+          public void accept(Row row) {
+            input.add(row);
+          }
+
+          @Override
+          public void finish() {
+            RowBuffer output = new RowBuffer(execution.getBudget());
+            writer.write(input.getRows(), output, execution);
+            output.drainTo(downstream);
+            input.clear();
+            downstream.finish();
+          }
+        };
+  }
+
+  private static Action compileUpdates(List<Update> updates, boolean merging, TermCompiler terms) {
+    List<Action> actions =
+        updates.stream().map(update -> compileUpdate(update, merging, terms)).toList();
+    return (slots, execution) -> {
+      execution.getBudget().countSteps(actions.size());
+      for (Action action : actions) {
+        action.apply(slots, execution);
+      }
+    };
+  }
+
+  private static Action compileUpdate(Update update, boolean merging, TermCompiler terms) {
+    return switch (update) {
+      case Update.CreateVertex create -> {
+        Evaluator properties = terms.compile(create.properties());
+        yield (slots, execution) ->
+            slots[create.slot()] =
+                execution
+                    .getWriter()
+                    .createVertex(
+                        create.label(),
+                        toInitialProperties(properties.evaluate(slots, execution), merging),
+                        merging);
+      }
+      case Update.CreateEdge create -> {
+        Evaluator properties = terms.compile(create.properties());
+        yield (slots, execution) ->
+            slots[create.slot()] =
+                execution
+                    .getWriter()
+                    .createEdge(
+                        Operations.asVertex(slots[create.sourceSlot()]),
+                        create.label(),
+                        Operations.asVertex(slots[create.targetSlot()]),
+                        toInitialProperties(properties.evaluate(slots, execution), merging),
+                        merging);
+      }
+      case Update.AssignPath assign -> {
+        Evaluator path = terms.compile(assign.path().value());
+        yield (slots, execution) -> slots[assign.path().slot()] = path.evaluate(slots, execution);
+      }
+      case Update.SetProperties set -> {
+        Evaluator target = terms.compile(set.target());
+        Evaluator properties = terms.compile(set.properties());
+        yield (slots, execution) -> {
+          Object element = target.evaluate(slots, execution);
+          if (!StaticType.ELEMENT.accepts(element)) {
+            throw Values.createTypeError(StaticType.ELEMENT, element);
+          }
+          if (element != NULL) {
+            execution
+                .getWriter()
+                .setProperties(
+                    element,
+                    toNewProperties(properties.evaluate(slots, execution), execution),
+                    set.replace());
+          }
+        };
+      }
+      case Update.Delete delete -> {
+        Evaluator target = terms.compile(delete.target());
+        yield (slots, execution) ->
+            deleteValue(target.evaluate(slots, execution), delete.detach(), execution.getWriter());
+      }
+    };
+  }
+
+  private static Map<String, Object> toInitialProperties(Object value, boolean merging) {
+    Map<String, Object> properties = Values.asMap(value);
+    if (merging && properties.containsValue(NULL)) {
+      throw new CypherException(
+          ErrorKind.SEMANTIC_ERROR, "MERGE cannot match or create a property that is null");
+    }
+    return properties;
+  }
+
+  /** Copying from an element leaves out its key, which identifies it. */
+  private static Map<String, Object> toNewProperties(Object value, Execution execution) {
+    if (!(value instanceof VertexId || value instanceof Edge)) {
+      return Values.asMap(value);
+    }
+    Map<String, Object> properties = new HashMap<>(execution.getProperties(value));
+    properties.remove(DataMapping.KEY);
+    return properties;
+  }
+
+  private static void deleteValue(Object value, boolean detach, GraphWriter writer) {
+    switch (value) {
+      case Null _ -> {}
+      case Edge edge -> writer.deleteEdge(edge);
+      case VertexId vertex -> writer.deleteVertex(vertex, detach);
+      case GraphPath path -> {
+        path.edges().forEach(writer::deleteEdge);
+        path.vertices().forEach(vertex -> writer.deleteVertex(vertex, detach));
+      }
+      default -> throw Values.createTypeError(StaticType.ELEMENT.or(StaticType.PATH), value);
+    }
+  }
+}

@@ -1,0 +1,62 @@
+package io.raftgraph.cypher.graph;
+
+import io.raftgraph.cypher.budget.Budget;
+import io.raftgraph.cypher.value.Direction;
+import io.raftgraph.cypher.value.Edge;
+import io.raftgraph.cypher.value.EdgeId;
+import io.raftgraph.cypher.value.VertexId;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stored graph, as a transaction sees it without its own writes.
+ *
+ * <p>Each call is one batch, and blocks the statement's thread, which is never an event loop. An
+ * implementation waits at most for {@link Budget#getRemainingTime}, stops waiting when that thread
+ * is interrupted, and charges the edges and vertices that it examines to the budget. It reports
+ * failures as {@link CypherException}. An identity that the store cannot hold, such as one with an
+ * empty key, does not exist. Property values are strings, integers, finite floats, booleans, and
+ * flat lists of those.
+ */
+public interface Graph {
+  /** Returns those of the vertices that exist. */
+  List<Vertex> getVertices(Collection<VertexId> ids, Budget budget);
+
+  /** Returns those of the edges that exist. */
+  List<Edge> getEdges(Collection<EdgeId> ids, Budget budget);
+
+  /**
+   * Returns the next page of the selected edges, by source and then newest first. A vertex that
+   * does not exist has no edges, and {@link Direction#BOTH} selects a self-loop once.
+   */
+  Page<Expansion.Match> expand(Expansion expansion, @Nullable String pageToken, Budget budget);
+
+  /**
+   * Returns each vertex's stored degree. {@code direction} is not {@code BOTH}, and empty {@code
+   * labels} accept any.
+   */
+  long[] countEdges(
+      List<VertexId> vertices, Direction direction, Set<String> labels, Budget budget);
+
+  /**
+   * Returns the next page of the vertices that have {@code label}, unless it is null, and meet all
+   * {@code conditions}.
+   */
+  Page<Vertex> scanVertices(
+      @Nullable String label,
+      List<Condition> conditions,
+      @Nullable String pageToken,
+      Budget budget);
+
+  /** Returns whether any write request is atomic, whatever its deciding vertices. */
+  boolean hasOneShard();
+
+  /**
+   * Applies {@code mutations} in order, as one write request. If nothing was applied, a version
+   * that differs is {@link ErrorKind#WRITE_CONFLICT}, and an edge that prevents a deletion is
+   * {@link ErrorKind#CONSTRAINT_VIOLATION}.
+   */
+  void write(List<Mutation> mutations, boolean allowPartial, Budget budget);
+}

@@ -1,0 +1,36 @@
+package io.raftgraph.cypher.graph;
+
+import io.raftgraph.cypher.value.EdgeId;
+import io.raftgraph.cypher.value.VertexId;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A native mutation. An {@code expectedVersion} of 0 means that the element does not exist. */
+public sealed interface Mutation {
+  /** Returns the vertex whose shard decides this mutation. */
+  default VertexId getDecidingVertex() {
+    return switch (this) {
+      case PutVertex put -> put.id();
+      case DeleteVertex delete -> delete.id();
+      case PutEdge put -> put.id().source();
+      case DeleteEdge delete -> delete.id().source();
+    };
+  }
+
+  /** Replaces all properties. */
+  record PutVertex(VertexId id, Map<String, Object> properties, long expectedVersion)
+      implements Mutation {}
+
+  /**
+   * Replaces all properties, and creates missing endpoints. A null {@code timestampMs} means the
+   * commit time.
+   */
+  record PutEdge(
+      EdgeId id, @Nullable Long timestampMs, Map<String, Object> properties, long expectedVersion)
+      implements Mutation {}
+
+  record DeleteEdge(EdgeId id, long expectedVersion) implements Mutation {}
+
+  /** Deletes the vertex's edges too if {@code detach}, and otherwise requires that it has none. */
+  record DeleteVertex(VertexId id, boolean detach, long expectedVersion) implements Mutation {}
+}

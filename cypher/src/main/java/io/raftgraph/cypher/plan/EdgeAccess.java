@@ -1,0 +1,22 @@
+package io.raftgraph.cypher.plan;
+
+import io.raftgraph.cypher.semantic.Term;
+import io.raftgraph.cypher.value.Direction;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The edges that one hop accepts. Predicates see the edge in each of {@code edgeSlots} and its
+ * other end in {@code neighborSlot}, which is -1 if none needs it. {@code pushable} predicates go
+ * to the graph if their values allow it. An edge in one of {@code otherEdgeSlots} is not accepted.
+ */
+public record EdgeAccess(
+    Direction direction,
+    Set<String> labels,
+    Set<String> neighborLabels,
+    boolean readsProperties,
+    List<Integer> edgeSlots,
+    int neighborSlot,
+    List<PropertyPredicate> pushable,
+    List<Term> residual,
+    List<Integer> otherEdgeSlots) {}

@@ -1,0 +1,279 @@
+package io.raftgraph.cypher.plan;
+
+import io.raftgraph.cypher.ast.Expression;
+import io.raftgraph.cypher.ast.HopRange;
+import io.raftgraph.cypher.error.CypherException;
+import io.raftgraph.cypher.error.ErrorKind;
+import io.raftgraph.cypher.error.Position;
+import io.raftgraph.cypher.graph.DataMapping;
+import io.raftgraph.cypher.semantic.BoundClause;
+import io.raftgraph.cypher.semantic.BoundQuery;
+import io.raftgraph.cypher.semantic.BoundStatement;
+import io.raftgraph.cypher.semantic.Term;
+import io.raftgraph.cypher.semantic.Update;
+import io.raftgraph.cypher.value.Direction;
+import io.raftgraph.cypher.value.StaticType;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Plans one statement, clause by clause. It uses no statistics, so a plan depends only on the text.
+ */
+public final class Planner implements PipelineBuilder.StatementContext {
+  /** Steps call each other recursively, so their number bounds the stack. */
+  private static final int MAX_STEP_COUNT = 400;
+
+  private static final int HOPS_PER_STEP = 2;
+  private static final Term ZERO = new Term.Constant(0L);
+  private static final Term UNLIMITED = new Term.Constant(Long.MAX_VALUE);
+
+  private final BoundStatement statement;
+  private final boolean pushdown;
+  private final Map<Integer, List<Step>> inlineSubqueries = new HashMap<>();
+  private final Set<Notification> notifications = new TreeSet<>();
+  private int stepCount;
+
+  private Planner(BoundStatement statement, boolean pushdown) {
+    this.statement = statement;
+    this.pushdown = pushdown;
+  }
+
+  /** Without {@code pushdown}, the plan only scans, expands and filters; tests compare the two. */
+  public static Plan createPlan(BoundStatement statement, boolean pushdown) {
+    Planner planner = new Planner(statement, pushdown);
+    List<Step> steps = planner.planQuery(statement.query(), new BitSet(), List.of());
+    return new Plan(statement, steps, planner.inlineSubqueries, planner.notifications);
+  }
+
+  /** Each branch continues with {@code suffix}. */
+  private List<Step> planQuery(BoundQuery query, BitSet boundSlots, List<BoundClause> suffix) {
+    List<List<Step>> branches = new ArrayList<>();
+    for (List<BoundClause> branch : query.branches()) {
+      List<BoundClause> clauses = Stream.concat(branch.stream(), suffix.stream()).toList();
+      PipelineBuilder pipeline = new PipelineBuilder(this, boundSlots);
+      for (int i = 0; i < clauses.size(); i++) {
+        planClause(clauses.get(i), i + 1 < clauses.size() ? clauses.get(i + 1) : null, pipeline);
+      }
+      branches.add(pipeline.getSteps());
+    }
+    if (branches.size() == 1) {
+      return branches.getFirst();
+    }
+    Step union = new Step.Union(branches);
+    countStep(union);
+    return query.distinct()
+        ? List.of(union, new Step.Distinct(query.getColumnSlots()))
+        : List.of(union);
+  }
+
+  private void planClause(
+      BoundClause clause, @Nullable BoundClause next, PipelineBuilder pipeline) {
+    BitSet boundSlots = pipeline.getBoundSlots();
+    switch (clause) {
+      case BoundClause.Match match when match.optional() ->
+          pipeline.add(new Step.Apply(planNestedMatch(match, next, pipeline), true));
+      case BoundClause.Match match ->
+          new MatchPlanner(this, pipeline, match, findRowDemand(next)).plan();
+      case BoundClause.Unwind unwind -> {
+        pipeline.prepare(List.of(unwind.list()));
+        pipeline.add(new Step.Unwind(unwind.list(), unwind.slot()));
+        boundSlots.set(unwind.slot());
+      }
+      case BoundClause.Projection projection -> planProjection(projection, pipeline);
+      case BoundClause.Call call -> {
+        List<Step> steps = planQuery(call.query(), boundSlots, List.of());
+        pipeline.add(
+            call.query().writes()
+                ? new Step.CallWriting(steps, !call.query().columns().isEmpty())
+                : new Step.Apply(steps, false));
+        call.query().getColumnSlots().forEach(boundSlots::set);
+      }
+      case BoundClause.Write write -> {
+        prepareUpdates(write.updates(), pipeline);
+        pipeline.add(new Step.Write(new ArrayList<>(List.of(write.updates()))));
+        write.updates().forEach(update -> markAssigned(update, boundSlots));
+      }
+      case BoundClause.Merge merge -> {
+        prepareUpdates(
+            Stream.of(merge.creation(), merge.onCreate(), merge.onMatch())
+                .flatMap(List::stream)
+                .toList(),
+            pipeline);
+        List<Step> match = planNestedMatch(merge.match(), null, pipeline);
+        if (match.stream().anyMatch(Step.Scan.class::isInstance)) {
+          addNotification(Notification.KEYLESS_MERGE);
+        }
+        pipeline.add(new Step.Merge(match, merge));
+      }
+    }
+  }
+
+  private List<Step> planNestedMatch(
+      BoundClause.Match match, @Nullable BoundClause next, PipelineBuilder outer) {
+    PipelineBuilder inner = new PipelineBuilder(this, outer.getBoundSlots());
+    new MatchPlanner(this, inner, match, findRowDemand(next)).plan();
+    outer.getBoundSlots().or(inner.getBoundSlots());
+    return inner.getSteps();
+  }
+
+  /** An update sees the updates before it, so its subqueries are not computed ahead. */
+  private static void prepareUpdates(List<Update> updates, PipelineBuilder pipeline) {
+    BitSet slots = new BitSet();
+    for (Update update : updates) {
+      List<Term> terms =
+          switch (update) {
+            case Update.CreateVertex create -> List.of(create.properties());
+            case Update.CreateEdge create -> List.of(create.properties());
+            case Update.SetProperties set -> List.of(set.target(), set.properties());
+            case Update.Delete delete -> List.of(delete.target());
+            case Update.AssignPath _ -> List.of();
+          };
+      for (Term term : terms) {
+        pipeline.planSubqueries(term, false);
+        Terms.collectPropertyReads(term, slots);
+        if (term instanceof Term.Slot slot) {
+          slots.set(slot.index());
+        }
+      }
+    }
+    pipeline.prefetch(slots);
+  }
+
+  private static void markAssigned(Update update, BitSet boundSlots) {
+    switch (update) {
+      case Update.CreateVertex create -> boundSlots.set(create.slot());
+      case Update.CreateEdge create -> boundSlots.set(create.slot());
+      case Update.AssignPath assign -> boundSlots.set(assign.path().slot());
+      case Update.SetProperties _, Update.Delete _ -> {}
+    }
+  }
+
+  private void planProjection(BoundClause.Projection projection, PipelineBuilder pipeline) {
+    BoundClause.Grouping grouping = projection.grouping();
+    if (grouping != null) {
+      pipeline.addAssignments(grouping.keys());
+      pipeline.prepare(
+          grouping.aggregates().stream()
+              .flatMap(aggregate -> aggregate.arguments().stream())
+              .toList());
+      pipeline.add(new Step.Aggregate(grouping));
+      grouping.aggregates().forEach(aggregate -> pipeline.getBoundSlots().set(aggregate.slot()));
+    }
+    pipeline.addAssignments(projection.assignments());
+    if (projection.distinctSlots() != null) {
+      pipeline.add(new Step.Distinct(projection.distinctSlots()));
+    }
+    if (!projection.order().isEmpty()) {
+      pipeline.prepare(projection.order().stream().map(BoundClause.SortKey::value).toList());
+      pipeline.add(new Step.Sort(projection.order(), toSlice(projection)));
+    }
+    if (projection.skip() != null || projection.limit() != null) {
+      pipeline.add(toSlice(projection));
+    }
+    pipeline.addFilter(projection.predicates());
+  }
+
+  private static Step.Slice toSlice(BoundClause.Projection projection) {
+    return new Step.Slice(
+        Objects.requireNonNullElse(projection.skip(), ZERO),
+        Objects.requireNonNullElse(projection.limit(), UNLIMITED));
+  }
+
+  /**
+   * Returns the rows that {@code next} needs, if they are the first, or those with the newest
+   * edges.
+   */
+  private static MatchPlanner.@Nullable RowDemand findRowDemand(@Nullable BoundClause next) {
+    if (!(next instanceof BoundClause.Projection projection)
+        || projection.limit() == null
+        || projection.grouping() != null
+        || projection.distinctSlots() != null) {
+      return null;
+    }
+    Step.EdgeLimit limit = new Step.EdgeLimit(toSlice(projection), projection.order().size() > 1);
+    if (projection.order().isEmpty()) {
+      return new MatchPlanner.RowDemand(limit, null);
+    }
+    BoundClause.SortKey key = projection.order().getFirst();
+    Term value =
+        projection.assignments().stream()
+            .filter(assignment -> key.value().equals(new Term.Slot(assignment.slot())))
+            .map(BoundClause.Assignment::value)
+            .findFirst()
+            .orElse(key.value());
+    return key.descending()
+            && value instanceof Term.Property property
+            && property.name().equals(DataMapping.TIMESTAMP)
+            && property.subject() instanceof Term.Slot edge
+        ? new MatchPlanner.RowDemand(limit, edge.index())
+        : null;
+  }
+
+  @Override
+  public Step planSubquery(Term.Subquery subquery, BitSet boundSlots) {
+    List<BoundClause> suffix =
+        subquery.kind() == Expression.SubqueryKind.EXISTS
+            ? List.of(
+                new BoundClause.Projection(
+                    null, List.of(), null, List.of(), null, new Term.Constant(1L), List.of()))
+            : List.of();
+    List<Step> steps = planQuery(subquery.query(), boundSlots, suffix);
+    if (pushdown
+        && subquery.kind() == Expression.SubqueryKind.COUNT
+        && steps.size() == 2
+        && steps.getFirst() instanceof Step.RequireVertex
+        && steps.getLast() instanceof Step.Expand expand
+        && !expand.to().bound()) {
+      EdgeAccess access = expand.access();
+      if (access.direction() != Direction.BOTH
+          && access.neighborLabels().isEmpty()
+          && access.pushable().isEmpty()) {
+        return new Step.CountEdges(
+            expand.from().slot(), access.direction(), access.labels(), subquery.resultSlot());
+      }
+    }
+    return new Step.EvaluateSubquery(subquery, steps);
+  }
+
+  @Override
+  public void planInlineSubquery(Term.Subquery subquery, BitSet boundSlots) {
+    inlineSubqueries.put(subquery.resultSlot(), List.of(planSubquery(subquery, boundSlots)));
+  }
+
+  @Override
+  public void countStep(Step step) {
+    stepCount +=
+        step instanceof Step.ExpandPaths expand
+            ? 1 + Math.min(expand.search().hops().max(), HopRange.MAX_HOPS) / HOPS_PER_STEP
+            : 1;
+    if (stepCount > MAX_STEP_COUNT) {
+      throw new CypherException(
+          ErrorKind.STATEMENT_TOO_COMPLEX,
+          "The statement's plan has more than " + MAX_STEP_COUNT + " steps",
+          new Position(1, 1, 0));
+    }
+  }
+
+  @Override
+  public StaticType getSlotType(int slot) {
+    return statement.slotTypes().get(slot);
+  }
+
+  @Override
+  public void addNotification(Notification notification) {
+    notifications.add(notification);
+  }
+
+  @Override
+  public boolean allowsPushdown() {
+    return pushdown;
+  }
+}

@@ -1,0 +1,14 @@
+package io.raftgraph.cypher.semantic;
+
+import io.raftgraph.cypher.value.StaticType;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** A checked statement. A row has {@code slotTypes.size()} slots. */
+public record BoundStatement(
+    BoundQuery query,
+    List<StaticType> slotTypes,
+    Map<Integer, String> slotNames,
+    Set<String> parameterNames,
+    boolean explain) {}

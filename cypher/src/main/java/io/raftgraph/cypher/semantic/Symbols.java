@@ -1,0 +1,91 @@
+package io.raftgraph.cypher.semantic;
+
+import io.raftgraph.cypher.error.CypherException;
+import io.raftgraph.cypher.error.ErrorKind;
+import io.raftgraph.cypher.error.Position;
+import io.raftgraph.cypher.value.StaticType;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+
+/** The slots and parameters of one statement. */
+final class Symbols {
+  /** Every row has all slots, so their number bounds the cost of copying one. */
+  private static final int MAX_SLOT_COUNT = 4096;
+
+  /** Each projection and subquery declares the visible variables anew, which is quadratic. */
+  private static final int MAX_DECLARATION_COUNT = 500_000;
+
+  private final Map<Integer, String> slotNames = new HashMap<>();
+  private int declarationCount;
+  private final List<StaticType> slotTypes = new ArrayList<>();
+  private final Set<String> parameterNames = new TreeSet<>();
+
+  /** Each resolution of a variable, in order. */
+  private final List<Integer> referencedSlots = new ArrayList<>();
+
+  int allocateSlot(StaticType type, Position position) {
+    if (slotTypes.size() == MAX_SLOT_COUNT) {
+      throw new CypherException(
+          ErrorKind.STATEMENT_TOO_COMPLEX,
+          "The statement has more than " + MAX_SLOT_COUNT + " variables and pattern elements",
+          position);
+    }
+    slotTypes.add(type);
+    return slotTypes.size() - 1;
+  }
+
+  void nameSlot(int slot, String name) {
+    slotNames.putIfAbsent(slot, name);
+  }
+
+  void countDeclarations(int count) {
+    declarationCount += count;
+    if (declarationCount > MAX_DECLARATION_COUNT) {
+      throw new CypherException(
+          ErrorKind.STATEMENT_TOO_COMPLEX,
+          "The statement carries too many variables through too many clauses",
+          new Position(1, 1, 0));
+    }
+  }
+
+  StaticType getType(int slot) {
+    return slotTypes.get(slot);
+  }
+
+  TypedTerm referenceSlot(int slot) {
+    referencedSlots.add(slot);
+    return new TypedTerm(new Term.Slot(slot), getType(slot));
+  }
+
+  Term referenceParameter(String name) {
+    parameterNames.add(name);
+    return new Term.Parameter(name);
+  }
+
+  /** Returns a supplier of the slots that exist now and are referenced between now and its call. */
+  Supplier<List<Term>> trackImports() {
+    int slotCount = slotTypes.size();
+    int referenceCount = referencedSlots.size();
+    return () ->
+        referencedSlots.subList(referenceCount, referencedSlots.size()).stream()
+            .filter(slot -> slot < slotCount)
+            .distinct()
+            .<Term>map(Term.Slot::new)
+            .toList();
+  }
+
+  BoundStatement toStatement(BoundQuery query, boolean explain) {
+    return new BoundStatement(
+        query,
+        List.copyOf(slotTypes),
+        Map.copyOf(slotNames),
+        Collections.unmodifiableSet(parameterNames),
+        explain);
+  }
+}

@@ -1,0 +1,265 @@
+package io.raftgraph.cypher.transaction;
+
+import static io.raftgraph.cypher.value.Null.NULL;
+import static java.util.Objects.requireNonNull;
+
+import io.raftgraph.cypher.budget.Budget;
+import io.raftgraph.cypher.error.CypherException;
+import io.raftgraph.cypher.error.ErrorKind;
+import io.raftgraph.cypher.graph.DataMapping;
+import io.raftgraph.cypher.graph.Expansion;
+import io.raftgraph.cypher.graph.Vertex;
+import io.raftgraph.cypher.value.Direction;
+import io.raftgraph.cypher.value.Edge;
+import io.raftgraph.cypher.value.EdgeId;
+import io.raftgraph.cypher.value.ValueType;
+import io.raftgraph.cypher.value.VertexId;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Applies one statement's writes to the transaction's buffer, in Cypher's data mapping. */
+public final class GraphWriter {
+  private final GraphReader reader;
+  private final WriteBuffer buffer;
+  private final RandomGenerator random;
+  private final long defaultTimestampMs;
+  private final Budget budget;
+  private long verticesCreated;
+  private long verticesDeleted;
+  private long edgesCreated;
+  private long edgesDeleted;
+  private long propertiesSet;
+  private long labelsAdded;
+
+  GraphWriter(
+      GraphReader reader,
+      WriteBuffer buffer,
+      RandomGenerator random,
+      long defaultTimestampMs,
+      Budget budget) {
+    this.reader = reader;
+    this.buffer = buffer;
+    this.random = random;
+    this.defaultTimestampMs = defaultTimestampMs;
+    this.budget = budget;
+  }
+
+  public UpdateCounters getCounters() {
+    return new UpdateCounters(
+        verticesCreated, verticesDeleted, edgesCreated, edgesDeleted, propertiesSet, labelsAdded);
+  }
+
+  /** {@code merging} is true if the caller is a {@code MERGE} that found no match. */
+  public VertexId createVertex(String label, Map<String, Object> properties, boolean merging) {
+    String key = getGivenKey(properties);
+    VertexId id = new VertexId(label, key == null ? generateKey() : key);
+    if (key != null && reader.containsVertex(id)) {
+      throw createDuplicateError("node", label, key);
+    }
+    if (buffer.isDeleted(id) && requireNonNull(buffer.vertices.get(id)).storedVersion != 0) {
+      throw CypherException.createUnsupported(
+          "Deleting a node and creating it again in one transaction", null);
+    }
+    Map<String, Object> stored =
+        mergeProperties(Map.of(), properties, false, Set.of(DataMapping.KEY));
+    WriteBuffer.VertexChange change =
+        buffer.putVertex(id, 0, stored, estimateBytes(id.key(), stored));
+    change.merged = merging;
+    change.detached = false;
+    verticesCreated++;
+    propertiesSet += key == null ? 0 : 1;
+    labelsAdded += DataMapping.getLabels(id).size();
+    return id;
+  }
+
+  /**
+   * A merged edge without a key takes the empty key if that is free, so that concurrent merges
+   * conflict.
+   */
+  public Edge createEdge(
+      VertexId source,
+      String label,
+      VertexId target,
+      Map<String, Object> properties,
+      boolean merging) {
+    reader.requireNotDeleted(source);
+    reader.requireNotDeleted(target);
+    String key = getGivenKey(properties);
+    EdgeId id = new EdgeId(source, label, target, key == null ? "" : key);
+    if ((key == null && !merging) || !reader.findEdges(List.of(id)).isEmpty()) {
+      if (key != null) {
+        throw createDuplicateError("relationship between these nodes", label, key);
+      }
+      id = new EdgeId(source, label, target, generateKey());
+    }
+    edgesCreated++;
+    propertiesSet += key == null ? 0 : 1;
+    Object timestamp = properties.getOrDefault(DataMapping.TIMESTAMP, NULL);
+    WriteBuffer.EdgeChange change = putEdge(id, 0, Map.of(), properties, false);
+    change.timestampMs = timestamp == NULL ? defaultTimestampMs : toTimestamp(timestamp);
+    change.timestampFixed = timestamp != NULL;
+    return requireNonNull(buffer.findEdge(id));
+  }
+
+  /**
+   * Sets {@code properties}, of which a null removes one. {@code replace} removes all others except
+   * the key and the timestamp.
+   */
+  public void setProperties(Object element, Map<String, Object> properties, boolean replace) {
+    Object key = reader.getProperty(element, DataMapping.KEY);
+    if (!properties.getOrDefault(DataMapping.KEY, key).equals(key)) {
+      throw new CypherException(
+          ErrorKind.CONSTRAINT_VIOLATION,
+          "The property key identifies a node or relationship, and cannot change");
+    }
+    if (element instanceof Edge edge) {
+      Edge current = reader.getCurrent(edge);
+      boolean unwritten = !buffer.edges.containsKey(edge.id());
+      Object timestamp = properties.get(DataMapping.TIMESTAMP);
+      WriteBuffer.EdgeChange change =
+          putEdge(edge.id(), current.version(), current.properties(), properties, replace);
+      change.timestampMs = timestamp == null ? current.timestampMs() : toTimestamp(timestamp);
+      change.timestampFixed |= unwritten || timestamp != null;
+    } else {
+      Vertex current = requireVertex((VertexId) element);
+      Map<String, Object> stored =
+          mergeProperties(current.properties(), properties, replace, Set.of(DataMapping.KEY));
+      buffer.putVertex(
+          current.id(), current.version(), stored, estimateBytes(current.id().key(), stored));
+    }
+  }
+
+  public void deleteEdge(Edge edge) {
+    if (!buffer.isDeleted(edge.id())) {
+      buffer.putEdge(edge.id(), edge.version(), null, estimateBytes(edge.id().key(), Map.of()));
+      edgesDeleted++;
+    }
+  }
+
+  /** Without {@code detach}, the commit fails unless the vertex's edges are deleted by then. */
+  public void deleteVertex(VertexId id, boolean detach) {
+    long storedVersion = 0;
+    if (!buffer.isDeleted(id)) {
+      storedVersion = requireVertex(id).version();
+      verticesDeleted++;
+    }
+    WriteBuffer.VertexChange change =
+        buffer.putVertex(id, storedVersion, null, estimateBytes(id.key(), Map.of()));
+    if (detach && !change.detached) {
+      reader.expand(Expansion.of(List.of(id), Direction.BOTH, Set.of()), (_, _) -> edgesDeleted++);
+      change.detached = true;
+      // A vertex of the same identity that is created later must not have these edges.
+      for (EdgeId edge : buffer.getWrittenEdges(id)) {
+        buffer.putEdge(edge, 0, null, 0);
+      }
+    }
+  }
+
+  private Vertex requireVertex(VertexId id) {
+    Vertex vertex = reader.findVertex(id);
+    if (vertex == null) {
+      throw new CypherException(
+          ErrorKind.WRITE_CONFLICT, "Another transaction has deleted a node that this one writes");
+    }
+    return vertex;
+  }
+
+  private WriteBuffer.EdgeChange putEdge(
+      EdgeId id,
+      long version,
+      Map<String, Object> current,
+      Map<String, Object> properties,
+      boolean replace) {
+    Map<String, Object> stored =
+        mergeProperties(
+            current, properties, replace, Set.of(DataMapping.KEY, DataMapping.TIMESTAMP));
+    return buffer.putEdge(id, version, stored, estimateBytes(id.key(), stored));
+  }
+
+  /**
+   * Stored properties with {@code reservedNames} are invisible in Cypher, so nothing removes them.
+   */
+  private Map<String, Object> mergeProperties(
+      Map<String, Object> current,
+      Map<String, Object> changes,
+      boolean replace,
+      Set<String> reservedNames) {
+    Map<String, Object> stored = new TreeMap<>(current);
+    if (replace) {
+      stored.keySet().removeIf(name -> !reservedNames.contains(name) && !changes.containsKey(name));
+    }
+    propertiesSet += current.size() - stored.size();
+    changes.forEach(
+        (name, value) -> {
+          if (reservedNames.contains(name)) {
+            return;
+          }
+          if (value == NULL) {
+            propertiesSet += stored.remove(name) == null ? 0 : 1;
+          } else {
+            StorableValues.checkProperty(name, value);
+            stored.put(name, value);
+            propertiesSet++;
+          }
+        });
+    return stored;
+  }
+
+  private long toTimestamp(Object value) {
+    if (!(value instanceof Long timestampMs)) {
+      throw new CypherException(
+          ErrorKind.TYPE_ERROR,
+          "A relationship's timestamp_ms must be an Integer, such as datetime().epochMillis, but was "
+              + ValueType.of(value));
+    }
+    propertiesSet++;
+    return timestampMs;
+  }
+
+  private static @Nullable String getGivenKey(Map<String, Object> properties) {
+    Object value = properties.getOrDefault(DataMapping.KEY, NULL);
+    if (value == NULL) {
+      return null;
+    }
+    if (!(value instanceof String key)) {
+      throw new CypherException(
+          ErrorKind.TYPE_ERROR, "The property key must be a String but was " + ValueType.of(value));
+    }
+    if (DataMapping.toKeyValue(key) == NULL) {
+      throw new CypherException(
+          ErrorKind.ARGUMENT_ERROR,
+          "The property key cannot be empty, or start with " + DataMapping.GENERATED_KEY_PREFIX);
+    }
+    StorableValues.checkProperty(DataMapping.KEY, key);
+    return key;
+  }
+
+  private String generateKey() {
+    return DataMapping.GENERATED_KEY_PREFIX
+        + HexFormat.of().toHexDigits(random.nextLong())
+        + HexFormat.of().toHexDigits(random.nextLong());
+  }
+
+  private long estimateBytes(String key, Map<String, Object> properties) {
+    return key.length()
+        + budget.estimateBytes(properties)
+        + properties.keySet().stream().mapToLong(String::length).sum();
+  }
+
+  private static CypherException createDuplicateError(String element, String label, String key) {
+    return new CypherException(
+        ErrorKind.CONSTRAINT_VIOLATION,
+        "A "
+            + element
+            + " with the label "
+            + CypherException.quote(label)
+            + " and the key "
+            + CypherException.quote(key)
+            + " already exists");
+  }
+}

@@ -1,0 +1,92 @@
+package io.raftgraph.cypher.transaction;
+
+import io.raftgraph.cypher.budget.Budget;
+import io.raftgraph.cypher.error.CypherException;
+import io.raftgraph.cypher.error.ErrorKind;
+import io.raftgraph.cypher.graph.Graph;
+import io.raftgraph.cypher.graph.Mutation;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.random.RandomGenerator;
+
+/**
+ * Buffers the writes of its statements, and sends them as one write request. Reads are read
+ * committed. To roll back, drop the transaction; a failed statement makes it unusable.
+ */
+public final class Transaction {
+  private final Graph graph;
+  private final InstantSource clock;
+  private final RandomGenerator random;
+  private final boolean allowPartial;
+  private final Instant startTime;
+  private final WriteBuffer buffer = new WriteBuffer();
+  private boolean open = true;
+
+  /** {@code random} generates keys, so its sequences must differ between transactions and nodes. */
+  public Transaction(
+      Graph graph, InstantSource clock, RandomGenerator random, boolean allowPartial) {
+    this.graph = graph;
+    this.clock = clock;
+    this.random = random;
+    this.allowPartial = allowPartial;
+    startTime = clock.instant();
+  }
+
+  public Instant getStartTime() {
+    return startTime;
+  }
+
+  public Instant getCurrentTime() {
+    return clock.instant();
+  }
+
+  public RandomGenerator getRandom() {
+    return random;
+  }
+
+  /** Runs one statement. Unless {@code statement} returns normally, the transaction is closed. */
+  public <T> T runStatement(
+      boolean writes, Budget budget, BiFunction<GraphReader, GraphWriter, T> statement) {
+    close();
+    GraphReader reader =
+        new GraphReader(graph, buffer, new VertexCache(graph, budget, writes), budget);
+    T result =
+        statement.apply(
+            reader, new GraphWriter(reader, buffer, random, startTime.toEpochMilli(), budget));
+    open = true;
+    return result;
+  }
+
+  /**
+   * Sends the writes, or refuses them all if they cannot be atomic and a partial result is not
+   * allowed.
+   */
+  public void commit(Budget budget) {
+    close();
+    List<Mutation> mutations = buffer.toMutations();
+    if (mutations.isEmpty()) {
+      return;
+    }
+    long decidingVertexCount =
+        mutations.stream().map(Mutation::getDecidingVertex).distinct().count();
+    if (decidingVertexCount > 1 && !allowPartial && !graph.hasOneShard()) {
+      throw new CypherException(
+          ErrorKind.NOT_ATOMIC,
+          "The transaction changes "
+              + decidingVertexCount
+              + " nodes or their outgoing relationships, and only changes of one are atomic. Nothing was written. Split it, or set the transaction metadata allow_partial: true");
+    }
+    budget.checkDeadline();
+    graph.write(mutations, allowPartial, budget);
+  }
+
+  private void close() {
+    if (!open) {
+      throw new IllegalStateException(
+          "The transaction is committed, has failed, or is running a statement");
+    }
+    open = false;
+  }
+}

@@ -1,0 +1,177 @@
+package io.raftgraph.cypher.transaction;
+
+import io.raftgraph.cypher.error.CypherException;
+import io.raftgraph.cypher.error.ErrorKind;
+import io.raftgraph.cypher.graph.Mutation;
+import io.raftgraph.cypher.value.Edge;
+import io.raftgraph.cypher.value.EdgeId;
+import io.raftgraph.cypher.value.VertexId;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The newest state of each element that a transaction has written. */
+final class WriteBuffer {
+  /** The most mutations in a native write request. */
+  static final int MAX_ELEMENTS = 10_000;
+
+  static final long MAX_BYTES = 16L << 20;
+
+  /** {@code storedVersion} is that of the first read, or 0 if the element was not stored. */
+  abstract static class Change {
+    long storedVersion;
+
+    /** The properties to store, or null after a deletion. */
+    @Nullable Map<String, Object> properties;
+
+    long estimatedBytes;
+  }
+
+  static final class VertexChange extends Change {
+    boolean detached;
+
+    /** {@code MERGE} created the vertex, so it may exist by the time of the commit. */
+    boolean merged;
+  }
+
+  static final class EdgeChange extends Change {
+    long timestampMs;
+
+    /**
+     * False while no statement has set or read {@code timestampMs}, so that the commit may choose
+     * it.
+     */
+    boolean timestampFixed;
+  }
+
+  final Map<VertexId, VertexChange> vertices = new LinkedHashMap<>();
+  final Map<EdgeId, EdgeChange> edges = new LinkedHashMap<>();
+  private final Map<VertexId, Set<EdgeId>> edgesByEndpoint = new HashMap<>();
+  private long estimatedBytes;
+
+  boolean isEmpty() {
+    return vertices.isEmpty() && edges.isEmpty();
+  }
+
+  VertexChange putVertex(
+      VertexId id, long storedVersion, @Nullable Map<String, Object> properties, long bytes) {
+    VertexChange change =
+        vertices.computeIfAbsent(
+            id,
+            _ -> {
+              VertexChange first = new VertexChange();
+              first.storedVersion = storedVersion;
+              return first;
+            });
+    setProperties(change, properties, bytes);
+    return change;
+  }
+
+  EdgeChange putEdge(
+      EdgeId id, long storedVersion, @Nullable Map<String, Object> properties, long bytes) {
+    EdgeChange change = edges.get(id);
+    if (change == null) {
+      change = new EdgeChange();
+      change.storedVersion = storedVersion;
+      edges.put(id, change);
+      for (VertexId endpoint : List.of(id.source(), id.target())) {
+        edgesByEndpoint.computeIfAbsent(endpoint, _ -> new LinkedHashSet<>()).add(id);
+      }
+    }
+    setProperties(change, properties, bytes);
+    return change;
+  }
+
+  private void setProperties(Change change, @Nullable Map<String, Object> properties, long bytes) {
+    estimatedBytes += bytes - change.estimatedBytes;
+    change.estimatedBytes = bytes;
+    change.properties = properties;
+    if (vertices.size() + edges.size() > MAX_ELEMENTS || estimatedBytes > MAX_BYTES) {
+      throw new CypherException(
+          ErrorKind.LIMIT_EXCEEDED,
+          "A transaction writes at most "
+              + MAX_ELEMENTS
+              + " nodes and relationships, with at most "
+              + MAX_BYTES
+              + " bytes");
+    }
+  }
+
+  boolean isDeleted(VertexId id) {
+    VertexChange change = vertices.isEmpty() ? null : vertices.get(id);
+    return change != null && change.properties == null;
+  }
+
+  boolean isDeleted(EdgeId id) {
+    if (isEmpty()) {
+      return false;
+    }
+    EdgeChange change = edges.get(id);
+    return (change != null && change.properties == null)
+        || isDetached(id.source())
+        || isDetached(id.target());
+  }
+
+  private boolean isDetached(VertexId id) {
+    VertexChange change = vertices.get(id);
+    return change != null && change.detached;
+  }
+
+  /** Returns the written state of an edge, or null if it is unwritten or deleted. */
+  @Nullable Edge findEdge(EdgeId id) {
+    EdgeChange change = edges.isEmpty() ? null : edges.get(id);
+    return change == null || change.properties == null || isDeleted(id)
+        ? null
+        : new Edge(id, change.timestampMs, change.properties, change.storedVersion);
+  }
+
+  Collection<EdgeId> getWrittenEdges(VertexId endpoint) {
+    return edgesByEndpoint.getOrDefault(endpoint, Set.of());
+  }
+
+  /** Deletes edges before vertices, and puts vertices before edges, as the conditions need. */
+  List<Mutation> toMutations() {
+    List<Mutation> mutations = new ArrayList<>();
+    edges.forEach(
+        (id, change) -> {
+          if (change.properties == null && change.storedVersion != 0) {
+            mutations.add(new Mutation.DeleteEdge(id, change.storedVersion));
+          }
+        });
+    vertices.forEach(
+        (id, change) -> {
+          boolean hasWrittenEdge = getWrittenEdges(id).stream().anyMatch(edge -> !isDeleted(edge));
+          if (change.properties == null) {
+            if (hasWrittenEdge) {
+              throw new CypherException(
+                  ErrorKind.CONSTRAINT_VIOLATION,
+                  "A node with relationships cannot be deleted; use DETACH DELETE");
+            }
+            if (change.storedVersion != 0) {
+              mutations.add(new Mutation.DeleteVertex(id, change.detached, change.storedVersion));
+            }
+          } else if (!(change.merged && change.properties.isEmpty() && hasWrittenEdge)) {
+            // Otherwise the put of the edge creates the vertex, which then decides nothing.
+            mutations.add(new Mutation.PutVertex(id, change.properties, change.storedVersion));
+          }
+        });
+    edges.forEach(
+        (id, change) -> {
+          if (change.properties != null && !isDeleted(id)) {
+            mutations.add(
+                new Mutation.PutEdge(
+                    id,
+                    change.timestampFixed ? change.timestampMs : null,
+                    change.properties,
+                    change.storedVersion));
+          }
+        });
+    return mutations;
+  }
+}

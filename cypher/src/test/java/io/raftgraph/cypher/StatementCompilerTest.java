@@ -1,0 +1,212 @@
+package io.raftgraph.cypher;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.raftgraph.cypher.error.CypherException;
+import io.raftgraph.cypher.error.ErrorKind;
+import io.raftgraph.cypher.fake.TestDatabase;
+import io.raftgraph.cypher.parser.StatementParser;
+import java.util.concurrent.FutureTask;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class StatementCompilerTest {
+  /** Half the default of a platform thread, and of the most that a virtual thread may use. */
+  private static final int STACK_BYTES = 512 * 1024;
+
+  private final StatementCompiler compiler = new StatementCompiler();
+
+  @Test
+  void cachesStatementsByText() {
+    assertThat(compiler.compile("RETURN $a"))
+        .isSameAs(compiler.compile(String.join(" ", "RETURN", "$a")))
+        .isNotSameAs(compiler.compile("RETURN $b"));
+  }
+
+  @Test
+  void errorGivesLineColumnAndStatusCode() {
+    CypherException error =
+        TestDatabase.catchError(() -> compiler.compile("MATCH (a)\n  RETURN a, b"));
+
+    assertThat(error)
+        .hasMessage("The variable 'b' is not defined (line 2, column 13 (offset: 22))");
+    assertThat(error.getKind().getStatusCode()).isEqualTo("Neo.ClientError.Statement.SyntaxError");
+    assertThatThrownBy(() -> compiler.compile("MATCH (a)\nRETURN a )"))
+        .hasMessage("Invalid input ')' (line 2, column 10 (offset: 19))");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " => ",
+      quoteCharacter = '"',
+      textBlock =
+          """
+      LOAD CSV FROM 'x' AS row RETURN row => LOAD CSV
+      FOREACH (x IN [1] | CREATE ()) => FOREACH
+      USE other RETURN 1 => USE
+      INSERT (:a) => INSERT
+      MATCH (a) FINISH => FINISH
+      MATCH (a) LIMIT 1 RETURN a => LIMIT outside WITH and RETURN
+      MATCH ((a)-->(b)){1,3} RETURN 1 => quantified
+      MATCH (a)-->+(b) RETURN 1 => quantified
+      MATCH ANY SHORTEST (a)-->(b) RETURN 1 => path selector
+      MATCH REPEATABLE ELEMENTS (a) RETURN a => match mode
+      MATCH (a:x) USING SCAN a:x RETURN a => USING hint
+      MATCH (a WHERE a.x = 1) RETURN a => WHERE inside a node pattern
+      MATCH ()-[e WHERE e.x = 1]-() RETURN e => WHERE inside a relationship pattern
+      MATCH (a:!x) RETURN a => label expression
+      MATCH (a:x|y&z) RETURN a => label expression
+      MATCH (a:$('x')) RETURN a => label expression
+      MATCH (a IS x) RETURN a => IS before a label
+      MATCH p = shortestPath((a)-[*2..]-(b)) RETURN p => shortest path
+      MATCH (a) SET a:x => use a property
+      MATCH (a) REMOVE a:x => use a property
+      CREATE (:x:y) => several labels
+      MATCH (a) SET a['x'] = 1 => dynamic property
+      CALL { CREATE () } IN TRANSACTIONS => CALL IN TRANSACTIONS
+      OPTIONAL CALL () { RETURN 1 AS x } RETURN x => OPTIONAL CALL
+      RETURN COLLECT { RETURN 1 } => COLLECT {}
+      RETURN 1 IS :: INTEGER => type predicate
+      RETURN 'a' IS NORMALIZED => IS NORMALIZED
+      RETURN normalize('a') => normalize()
+      RETURN trim(BOTH 'x' FROM 'a') => trim() with FROM
+      RETURN 'a' || 'b' => operator ||
+      RETURN CASE 1 WHEN > 0 THEN 1 END => WHEN with a comparison
+      CREATE INDEX FOR (a:x) ON (a.y) => 'CREATE INDEX'
+      SHOW DATABASES => 'SHOW DATABASES'
+      PROFILE RETURN 1 => PROFILE
+      CYPHER 25 RETURN 1 => CYPHER
+      USING PERIODIC COMMIT RETURN 1 => USING PERIODIC COMMIT
+      RETURN 1; RETURN 2 => More than one statement
+      """)
+  void refusesUnsupportedFeaturesByName(String statement, String feature) {
+    CypherException error = TestDatabase.catchError(() -> compiler.compile(statement));
+
+    assertThat(error).hasMessageContaining(feature);
+    assertThat(error.getKind()).isEqualTo(ErrorKind.UNSUPPORTED);
+    assertThat(error.getPosition()).isNotNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " => ",
+      quoteCharacter = '"',
+      textBlock =
+          """
+      "" => UNEXPECTED_SYNTAX
+      EXPLAIN => UNEXPECTED_SYNTAX
+      RETURN 'a => UNEXPECTED_SYNTAX
+      RETURN 1 != 2 => UNEXPECTED_SYNTAX
+      MATCH (a)(b) RETURN a => UNEXPECTED_SYNTAX
+      RETURN 010 => INVALID_NUMBER_LITERAL
+      RETURN 1.5d => INVALID_NUMBER_LITERAL
+      RETURN apoc.text.join([], '') => UNKNOWN_FUNCTION
+      CALL apoc.help('x') => PROCEDURE_NOT_FOUND
+      RETURN substring('a') => INVALID_NUMBER_OF_ARGUMENTS
+      MATCH (a) => INVALID_CLAUSE_COMPOSITION
+      RETURN 1 AS a RETURN 2 => INVALID_CLAUSE_COMPOSITION
+      CALL { CREATE (a) RETURN a } => INVALID_CLAUSE_COMPOSITION
+      MATCH (a) CALL { RETURN a.x AS x } RETURN x => UNDEFINED_VARIABLE
+      MATCH (a), (b) CALL (a) { RETURN b.x AS x } RETURN x => UNDEFINED_VARIABLE
+      MATCH (a) CALL { WITH a WITH 1 AS b RETURN a.x AS x } RETURN x => UNDEFINED_VARIABLE
+      MATCH (a) WHERE EXISTS { (a)-->(b) } RETURN b => UNDEFINED_VARIABLE
+      MATCH (a) CALL { MATCH (a) RETURN a } RETURN a => VARIABLE_ALREADY_BOUND
+      MATCH (a) CALL (a) { WITH 1 AS a RETURN a AS b } RETURN b => VARIABLE_ALREADY_BOUND
+      WITH 1 AS a UNWIND [1] AS a RETURN a => VARIABLE_ALREADY_BOUND
+      CALL { RETURN 1 + 1 } RETURN 1 => NO_EXPRESSION_ALIAS
+      MATCH (a) RETURN count(*) + COUNT { (a)-->() } => AMBIGUOUS_AGGREGATION_EXPRESSION
+      MATCH ()-[*1..65]->() RETURN 1 => STATEMENT_TOO_COMPLEX
+      CREATE (:`raftgraph:unlabeled`) => SEMANTIC_ERROR
+      """)
+  void refusesInvalidStatements(String statement, ErrorKind kind) {
+    assertThat(TestDatabase.catchError(() -> compiler.compile(statement)).getKind())
+        .isEqualTo(kind);
+  }
+
+  static Stream<Function<Integer, String>> createGrowingStatements() {
+    return Stream.of(
+        size -> nest("(", ")", size),
+        size -> nest("[", "]", size),
+        size -> nest("{a:", "}", size),
+        size -> nest("abs(", ")", size),
+        size -> nest("(1 < ", " < 2)", size),
+        size -> nest("[x IN [1] | ", "]", size),
+        size -> nest("COUNT { RETURN ", " }", size),
+        size -> nest("CASE WHEN true THEN ", " END", size),
+        size -> nest("CASE ", " WHEN 1 THEN 1 END", size),
+        size -> "RETURN " + "NOT ".repeat(size) + "true",
+        size -> "RETURN 1" + " + 1".repeat(size),
+        size -> "RETURN null" + ".a".repeat(size),
+        size -> "WITH 1 AS a " + "WITH a + 1 AS a ".repeat(size) + "RETURN a",
+        size -> "UNWIND [1] AS a " + "WITH a ORDER BY a ".repeat(size) + "RETURN a",
+        size -> "MATCH (a) " + "MATCH (a)-->(a) ".repeat(size) + "RETURN 1",
+        size -> "MATCH (a) " + "OPTIONAL MATCH (a)-[*]->(a) ".repeat(size) + "RETURN 1",
+        size -> "CALL { ".repeat(size) + "RETURN 1 AS a" + " } RETURN a".repeat(size));
+  }
+
+  private static String nest(String prefix, String suffix, int depth) {
+    return "RETURN " + prefix.repeat(depth) + "1" + suffix.repeat(depth);
+  }
+
+  @ParameterizedTest
+  @MethodSource("createGrowingStatements")
+  void growingStatementRunsOrIsRefusedWithoutStackOverflow(Function<Integer, String> generator)
+      throws Exception {
+    TestDatabase database = new TestDatabase();
+    database.run("CREATE (a)-[:loop]->(a)");
+    FutureTask<Integer> task =
+        new FutureTask<>(
+            () -> {
+              int largestAccepted = 0;
+              for (int size = 1; size < 70_000; size += size < 400 ? 1 + size / 8 : 2 * size) {
+                try {
+                  database.run(generator.apply(size));
+                  largestAccepted = size;
+                } catch (CypherException e) {
+                  assertThat(e.getKind()).isEqualTo(ErrorKind.STATEMENT_TOO_COMPLEX);
+                }
+              }
+              return largestAccepted;
+            });
+    Thread.ofPlatform().stackSize(STACK_BYTES).start(task);
+
+    assertThat(task.get()).isBetween(8, 400);
+  }
+
+  @Test
+  void acceptsLongFlatStatementsUpToTheLengthLimit() {
+    String statement =
+        "RETURN false" + " OR false".repeat(10_000) + " OR 1 IN [" + "0, ".repeat(10_000) + "1]";
+
+    assertThat(new TestDatabase().queryText(statement)).isEqualTo("[[true]]");
+    assertThatThrownBy(() -> compiler.compile(statement + " ".repeat(StatementParser.MAX_LENGTH)))
+        .hasMessageContaining("pass data as parameters");
+  }
+
+  @Test
+  void refusesQuadraticNumbersOfDeclarations() {
+    String variables =
+        IntStream.range(0, 2000).mapToObj(i -> "1 AS v" + i).collect(Collectors.joining(", "));
+
+    assertThatThrownBy(
+            () -> compiler.compile("WITH " + variables + " WITH *".repeat(10_000) + " RETURN 1"))
+        .hasMessageContaining("too many variables");
+  }
+
+  /** Neo4j's other artifacts are under the GPL. */
+  @Test
+  void classPathHasOnlyNeo4jsApacheLicensedParserJars() {
+    assertThat(
+            Stream.of(System.getProperty("java.class.path").split(":"))
+                .filter(entry -> entry.contains("/org/neo4j/"))
+                .map(entry -> entry.replaceAll(".*/|-[0-9.]+jar", "")))
+        .containsExactlyInAnyOrder("cypher-v5-antlr-parser", "cypher-antlr-common");
+  }
+}
