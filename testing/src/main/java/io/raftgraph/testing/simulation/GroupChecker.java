@@ -70,6 +70,7 @@ final class GroupChecker {
 
   final String name;
   final From from;
+  final BlockedMemberChecker blockedMembers = new BlockedMemberChecker();
   private final CommitObserver observer;
   private final ExpiryChecker expiry;
   private final long creationTimeNs;

@@ -1,7 +1,5 @@
 package io.raftgraph.testing.simulation;
 
-import static java.util.Objects.requireNonNull;
-
 import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.ResumeToken;
 import io.raftgraph.protocol.v1.AcknowledgeRequest;
@@ -36,9 +34,6 @@ final class GroupShardConsumer {
 
   /** The position that was confirmed when the subscription began. */
   private @Nullable Position confirmedPosition;
-
-  /** The last token before a restart from a snapshot, which is acknowledged late. */
-  private @Nullable String formerToken;
 
   private long highestRun;
   private boolean isRestarting;
@@ -94,7 +89,6 @@ final class GroupShardConsumer {
     if (isRestarting) {
       checker.recordRestart(shard);
       request.setFrom(SubscribeRequest.From.SNAPSHOT);
-      formerToken = requireNonNull(lastBatch).getToken();
       lastBatch = null;
       record = null;
     } else if (lastBatch != null && scheduler.drawChance(0.5)) {
@@ -144,9 +138,16 @@ final class GroupShardConsumer {
     if (group.isDisrupting() && scheduler.drawChance(0.02)) {
       subscribeWithOtherFilter();
     }
-    if (!isAcknowledging && scheduler.drawChance(0.1)) {
-      acknowledgeToken(
-          formerToken != null && scheduler.drawChance(0.3) ? formerToken : batch.getToken());
+    if (isAcknowledging) {
+      return;
+    }
+    boolean hasNewRun = position.run() > 0 && group.isDisrupting();
+    if (hasNewRun && !position.isInSnapshot() && scheduler.drawChance(0.2)) {
+      // The token that a stream from before the snapshot delivers at this offset.
+      acknowledgeToken(ResumeToken.decode(batch.getToken()).withRun(0).encode());
+      scheduler.schedule(2 * group.drawCallDelayNs(), this::reconnect);
+    } else if (scheduler.drawChance(hasNewRun && position.isInSnapshot() ? 1 : 0.1)) {
+      acknowledgeToken(batch.getToken());
     }
   }
 

@@ -19,8 +19,8 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
- * A consumer group whose members join, leave, crash and stop their heartbeats. It is deleted and
- * created again, also concurrently.
+ * A consumer group whose members join, leave, crash, block and stop their heartbeats. It is deleted
+ * and created again, also concurrently.
  */
 final class SimulatedGroup {
   private static final int MAX_MEMBER_COUNT = 3;
@@ -109,7 +109,7 @@ final class SimulatedGroup {
       return;
     }
     Member member = scheduler.drawElement(members);
-    switch (scheduler.getRandom().nextInt(12)) {
+    switch (scheduler.getRandom().nextInt(13)) {
       case 0 -> member.stop();
       case 1, 2 -> member.leaveGroup(() -> {});
       case 3 ->
@@ -121,6 +121,8 @@ final class SimulatedGroup {
           addMember(createName());
         }
       }
+      case 8 ->
+          member.blockEndNs = scheduler.getNowNs() + scheduler.drawDelayNs(3 * Scheduler.SECOND_NS);
       default -> {
         isDeleting = checker.isCreated();
         if (isDeleting) {
@@ -145,7 +147,11 @@ final class SimulatedGroup {
   }
 
   private void sendJoin(
-      GroupChecker group, String memberId, long appliedGeneration, Consumer<Message> onResult) {
+      GroupChecker group,
+      String memberId,
+      long appliedGeneration,
+      boolean isBlocked,
+      Consumer<Message> onResult) {
     int firstJoinCount = appliedGeneration == 0 ? 1 : 0;
     unconfirmedJoinCount += firstJoinCount;
     ClientConnection.sendToRandomNode(
@@ -155,6 +161,7 @@ final class SimulatedGroup {
             .setMemberId(memberId)
             .setFrom(group.from)
             .setAppliedGeneration(appliedGeneration)
+            .setHandlerTimeMs(isBlocked ? Integer.MAX_VALUE : 0)
             .build(),
         result -> {
           if (result instanceof JoinGroupResponse && group.name.equals(checker.name)) {
@@ -176,7 +183,7 @@ final class SimulatedGroup {
       if (scheduler.drawChance(0.6)) {
         pendingCallCount++;
         scheduler.schedule(
-            drawCallDelayNs(), () -> sendJoin(successor, memberId, 0, _ -> completeCall()));
+            drawCallDelayNs(), () -> sendJoin(successor, memberId, 0, false, _ -> completeCall()));
       }
       ClientConnection.sendToRandomNode(
           cluster,
@@ -214,6 +221,9 @@ final class SimulatedGroup {
     /** The member keeps consuming while its heartbeats are suspended. */
     private long nextHeartbeatNs;
 
+    /** Until then, the member reports a blocked handler; 0 if it never has. */
+    private long blockEndNs;
+
     Member(String id) {
       this.id = id;
     }
@@ -238,7 +248,28 @@ final class SimulatedGroup {
       if (isDisrupting && scheduler.getNowNs() < nextHeartbeatNs) {
         scheduler.schedule(RETRY_DELAY_NS, this::sendHeartbeat);
       } else {
-        sendJoin(group, id, appliedGeneration, this::handleResult);
+        long sendNs = scheduler.getNowNs();
+        boolean isBlocked = isDisrupting && sendNs < blockEndNs;
+        sendJoin(
+            group,
+            id,
+            appliedGeneration,
+            isBlocked,
+            result -> {
+              if (result instanceof JoinGroupResponse response) {
+                checkHeartbeat(response.getAssignmentsList(), isBlocked, sendNs);
+              }
+              handleResult(result);
+            });
+      }
+    }
+
+    private void checkHeartbeat(List<ShardAssignment> assignments, boolean isBlocked, long sendNs) {
+      if (isBlocked) {
+        cluster.coverage.increment("group.blocked_heartbeat");
+        group.blockedMembers.recordBlockedHeartbeat(assignments, sendNs, scheduler.getNowNs());
+      } else if (blockEndNs == 0 && !group.hasOverride(0)) {
+        group.blockedMembers.checkWorkingHeartbeat(assignments, sendNs, scheduler.getNowNs());
       }
     }
 
