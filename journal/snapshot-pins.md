@@ -32,8 +32,8 @@ each replica stores exactly the pinned files. `ExpiryChecker` no longer excuses 
 - **A separate file per pin.** It needs no change to the checkpointer, but doubles the writes, and a restart between the two files loses the snapshot.
 - **Evicting the oldest snapshot at the limit.** A backup job in a crash loop would end a long bootstrap.
 - **Ending idle pins whenever they hold the floor.** That is the lease again for any cluster with a short retention.
-- **Timing pins by logged uptime.** It needs a new pin format and a migration. The monotonic age and the expiry time already bound a pin, each
-  under the fault that defeats the other.
+- **Timing pins by each replica's monotonic age and by expiry time**, as 0.3.0 did. It needs no new format, but a restart resets the age, so the
+  deadline for erased data held only under one fault at a time. Pins log uptime instead (format 4); a leader stamps older pins once.
 
 ## Wrong guesses
 

@@ -1,5 +1,6 @@
 package io.raftgraph.engine.stream;
 
+import io.raftgraph.engine.clock.ForwardClock;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.graph.state.SystemValue;
@@ -41,9 +42,11 @@ final class GroupPositions {
 
   private GroupPositions() {}
 
-  static void install(Replicas replicas) {
+  static void install(Replicas replicas, ForwardClock uptime) {
     LeaderCommand.register(
-        replicas, StreamCalls.UPDATE_GROUP_POSITION, GroupPositions::executeCommand);
+        replicas,
+        StreamCalls.UPDATE_GROUP_POSITION,
+        (replica, request, reply) -> executeCommand(replica, uptime, request, reply));
     replicas.registerCallHandler(
         StreamCalls.GET_GROUP_EPOCH,
         (replica, caller, request) -> {
@@ -67,7 +70,8 @@ final class GroupPositions {
     return GroupPosition.decode(position).getEpoch();
   }
 
-  private static void executeCommand(Replica replica, WireReader request, WireWriter reply) {
+  private static void executeCommand(
+      Replica replica, ForwardClock uptime, WireReader request, WireWriter reply) {
     Command command = Command.valueOf(request.readString());
     String key = KEY_PREFIX + request.readString();
     long epoch = request.readVarint();
@@ -90,7 +94,7 @@ final class GroupPositions {
     boolean beginsEpoch =
         command == Command.CLAIM || command == Command.RESET || command == Command.DELETE;
     if (beginsEpoch ? epoch < position.getEpoch() : epoch != position.getEpoch() || epoch == 0) {
-      releaseUnusedPins(replica, pinIds, position);
+      releaseUnusedPins(replica, uptime, pinIds, position);
       throw new RaftGraphException(StreamErrors.createFencedError(replica.getShard(), epoch));
     }
     ResumeToken runStart = null;
@@ -108,7 +112,7 @@ final class GroupPositions {
     replica
         .getEvaluator()
         .setSystemValue(key, command == Command.DELETE ? null : position.encode());
-    releaseUnusedPins(replica, pinIds, position);
+    releaseUnusedPins(replica, uptime, pinIds, position);
     reply.writeMessage(
         runStart == null ? position.getStart() : GroupPosition.createStart(runStart));
   }
@@ -119,9 +123,10 @@ final class GroupPositions {
     return token;
   }
 
-  private static void releaseUnusedPins(Replica leader, Set<Long> pinIds, GroupPosition position) {
+  private static void releaseUnusedPins(
+      Replica leader, ForwardClock uptime, Set<Long> pinIds, GroupPosition position) {
     pinIds.removeAll(position.listPinIds());
     pinIds.remove(0L);
-    pinIds.forEach(pinId -> SnapshotPins.releasePin(leader, pinId));
+    pinIds.forEach(pinId -> SnapshotPins.releasePin(leader, pinId, uptime));
   }
 }

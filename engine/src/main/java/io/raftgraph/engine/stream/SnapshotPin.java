@@ -14,11 +14,17 @@ import io.raftgraph.protocol.wire.WireWriter;
  * has.
  *
  * @param index the index of the checkpoint that the reader receives
+ * @param startUptimeMs when its maximum time began, which precedes its creation if it shares an
+ *     older snapshot
+ * @param writeUptimeMs when it was created or, once it is inactive, released
  * @param isActive false after the release, when a new snapshot may evict it
  */
-record SnapshotPin(long index, long createdMs, long expiryMs, boolean isActive) {
+record SnapshotPin(long index, long startUptimeMs, long writeUptimeMs, boolean isActive) {
   static final String KEY_PREFIX = PinnedCheckpoints.KEY_PREFIX;
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 4;
+
+  /** The times of a pin from before format 4, which held wall times, until a leader sets them. */
+  private static final long UNKNOWN_UPTIME = -1;
 
   static String createKey(long pinId) {
     return KEY_PREFIX + Long.toHexString(pinId);
@@ -29,15 +35,23 @@ record SnapshotPin(long index, long createdMs, long expiryMs, boolean isActive) 
     return token.isInSnapshot() ? SnapshotCursor.decode(token).pinId() : token.catchUpPinId();
   }
 
-  SnapshotPin toReleased() {
-    return new SnapshotPin(index, createdMs, expiryMs, false);
+  boolean hasUptimes() {
+    return startUptimeMs != UNKNOWN_UPTIME;
+  }
+
+  /** Returns this pin as written at {@code uptimeMs}. */
+  SnapshotPin rewriteAt(long uptimeMs, boolean staysActive) {
+    return new SnapshotPin(index, hasUptimes() ? startUptimeMs : uptimeMs, uptimeMs, staysActive);
   }
 
   byte[] encode() {
-    WireWriter output = new WireWriter().writeLong(index).writeLong(expiryMs);
-    return output
+    // The pin holds the floor until its deletion, whatever the cluster time.
+    return new WireWriter()
+        .writeLong(index)
+        .writeLong(Long.MAX_VALUE)
         .writeByte(FORMAT_VERSION)
-        .writeLong(createdMs)
+        .writeLong(startUptimeMs)
+        .writeLong(writeUptimeMs)
         .writeBoolean(isActive)
         .toByteArray();
   }
@@ -47,13 +61,13 @@ record SnapshotPin(long index, long createdMs, long expiryMs, boolean isActive) 
     long index = input.readLong();
     long floorExpiryMs = input.readLong();
     int version = input.readByte();
-    if (version == 1) {
-      return new SnapshotPin(index, input.readLong(), input.readLong(), floorExpiryMs != 0);
-    }
-    // Format 3 appends fields that nothing reads.
-    if (version != FORMAT_VERSION && version != 3) {
-      throw new MalformedDataException("unsupported snapshot pin format version " + version);
-    }
-    return new SnapshotPin(index, input.readLong(), floorExpiryMs, input.readBoolean());
+    long startMs = input.readLong();
+    return switch (version) {
+      case 1 -> new SnapshotPin(index, UNKNOWN_UPTIME, UNKNOWN_UPTIME, floorExpiryMs != 0);
+      case 2, 3 -> new SnapshotPin(index, UNKNOWN_UPTIME, UNKNOWN_UPTIME, input.readBoolean());
+      case FORMAT_VERSION -> new SnapshotPin(index, startMs, input.readLong(), input.readBoolean());
+      default ->
+          throw new MalformedDataException("unsupported snapshot pin format version " + version);
+    };
   }
 }

@@ -2,6 +2,7 @@ package io.raftgraph.engine.stream;
 
 import com.google.protobuf.ByteString;
 import io.raftgraph.engine.clock.ClusterClock;
+import io.raftgraph.engine.clock.ForwardClock;
 import io.raftgraph.engine.retention.RetentionFloor;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.shard.PinnedCheckpoints;
@@ -22,7 +23,6 @@ import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Creates, releases and expires the {@link SnapshotPin}s of the shards that one loop leads. */
@@ -34,14 +34,13 @@ final class SnapshotPins {
 
   private static final long EXPIRY_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
 
-  private final ClusterClock clock;
+  private final ForwardClock uptime;
   private final SnapshotViews views;
-  private final SnapshotPinAges ages = new SnapshotPinAges();
   private final long leaseMs;
   private final long maxTimeMs;
 
   private SnapshotPins(EngineLoop loop, ClusterClock clock, SnapshotViews views) {
-    this.clock = clock;
+    this.uptime = clock.getUptime();
     this.views = views;
     this.leaseMs = loop.getSettings().get(StreamSettings.SNAPSHOT_LEASE).toMillis();
     this.maxTimeMs = loop.getSettings().get(StreamSettings.SNAPSHOT_MAX_TIME).toMillis();
@@ -57,17 +56,12 @@ final class SnapshotPins {
     LeaderCommand.register(
         replicas,
         StreamCalls.RELEASE_PIN,
-        (replica, request, _) -> releasePin(replica, request.readLong()));
+        (replica, request, _) -> releasePin(replica, request.readLong(), clock.getUptime()));
     LeaderCommand.register(
         replicas,
         StreamCalls.FIND_SNAPSHOT,
         (replica, request, reply) -> pins.findStart(replica, request.readLong()).writeTo(reply));
-    loop.scheduleRepeating(
-        EXPIRY_INTERVAL_NS,
-        () -> {
-          pins.ages.updateAges(replicas.getAll(), loop.getNowNs());
-          replicas.getAll().forEach(pins::expirePins);
-        });
+    loop.scheduleRepeating(EXPIRY_INTERVAL_NS, () -> replicas.getAll().forEach(pins::expirePins));
   }
 
   /** Makes the shard's leader release the pin that {@code token} names, if any. */
@@ -88,12 +82,13 @@ final class SnapshotPins {
   }
 
   /** Ignores a pin that is released or absent. Requires {@link Replica#isWritable}. */
-  static void releasePin(Replica leader, long pinId) {
+  static void releasePin(Replica leader, long pinId, ForwardClock uptime) {
     String key = SnapshotPin.createKey(pinId);
     SystemValue value = leader.getEvaluator().getSystemValue(key);
     SnapshotPin pin = value == null ? null : SnapshotPin.decode(value);
     if (pin != null && pin.isActive()) {
-      leader.getEvaluator().setSystemValue(key, pin.toReleased().encode());
+      uptime.advanceTo(pin.writeUptimeMs());
+      leader.getEvaluator().setSystemValue(key, pin.rewriteAt(uptime.getTimeMs(), false).encode());
     }
   }
 
@@ -106,7 +101,7 @@ final class SnapshotPins {
     if (pins.size() >= MAX_PIN_COUNT) {
       throw refuseAndEvictIdlePins(replica);
     }
-    long expiryMs = clock.getTimeMs() + maxTimeMs;
+    long nowMs = getUptimeMs(pins.values());
     SnapshotPin current =
         pins.values().stream()
             .filter(pin -> countLaterChanges(replica, pin) == 0)
@@ -116,28 +111,29 @@ final class SnapshotPins {
     boolean isFull = listIndexes(pins.values()).size() >= MAX_VIEW_COUNT;
     SnapshotPin recent =
         pins.values().stream()
-            .filter(pin -> (pin.isActive() || isFull) && isRecent(replica, pin))
+            .filter(pin -> (pin.isActive() || isFull) && isRecent(replica, pin, nowMs))
             .findFirst()
             .orElse(null);
     SnapshotPin pin;
     if (current != null) {
-      pin = new SnapshotPin(current.index(), getCreationTimeMs(), expiryMs, true);
+      pin = new SnapshotPin(current.index(), nowMs, nowMs, true);
     } else if (recent != null && !mustBeCurrent) {
       // With its own creation time, a chain of bootstraps could hold one index indefinitely.
-      pin = new SnapshotPin(recent.index(), recent.createdMs(), expiryMs, true);
+      pin = new SnapshotPin(recent.index(), recent.startUptimeMs(), nowMs, true);
     } else {
       if (isFull && !evictOldestView(replica, (_, other) -> !other.isActive())) {
         throw refuseAndEvictIdlePins(replica);
       }
       replica.requestCheckpoint();
-      pin = new SnapshotPin(replica.getLastEvaluatedIndex(), getCreationTimeMs(), expiryMs, true);
+      pin = new SnapshotPin(replica.getLastEvaluatedIndex(), nowMs, nowMs, true);
     }
     replica.getEvaluator().setSystemValue(key, pin.encode());
   }
 
-  /** The deletion limit does not follow clocks that are behind, which would end a pin early. */
-  private long getCreationTimeMs() {
-    return Math.max(clock.getTimeMs(), clock.getDeletionLimitMs());
+  /** A restart of all nodes can set uptime back, but not behind {@code pins}. */
+  private long getUptimeMs(Collection<SnapshotPin> pins) {
+    pins.forEach(pin -> uptime.advanceTo(pin.writeUptimeMs()));
+    return uptime.getTimeMs();
   }
 
   /**
@@ -154,11 +150,12 @@ final class SnapshotPins {
         : replica.getState().getNextSequence() - 1 - view.getPosition().sequence();
   }
 
-  private boolean isRecent(Replica replica, SnapshotPin pin) {
+  private boolean isRecent(Replica replica, SnapshotPin pin, long nowMs) {
     long retainedChangeCount =
         replica.getState().getNextSequence() - RetentionFloor.read(replica.getState()).sequence();
     return countLaterChanges(replica, pin) <= retainedChangeCount
-        && Math.abs(getCreationTimeMs() - pin.createdMs()) < maxTimeMs / MAX_VIEW_COUNT;
+        && pin.hasUptimes()
+        && nowMs - pin.startUptimeMs() < maxTimeMs / MAX_VIEW_COUNT;
   }
 
   private static SortedSet<Long> listIndexes(Collection<SnapshotPin> pins) {
@@ -189,15 +186,19 @@ final class SnapshotPins {
   }
 
   private void evictIdlePins(Replica leader, Set<String> readKeys) {
-    Predicate<String> isIdle =
-        key -> !readKeys.contains(key) && ages.getAgeMs(leader.getShard(), key) >= leaseMs;
     Map<String, SnapshotPin> pins = listPins(leader);
+    long nowMs = getUptimeMs(pins.values());
+    BiPredicate<String, SnapshotPin> isIdle =
+        (key, pin) -> !readKeys.contains(key) && nowMs - pin.writeUptimeMs() >= leaseMs;
     if (pins.size() >= MAX_PIN_COUNT) {
-      pins.keySet().stream()
-          .filter(isIdle)
-          .forEach(key -> leader.getEvaluator().setSystemValue(key, null));
+      pins.forEach(
+          (key, pin) -> {
+            if (isIdle.test(key, pin)) {
+              leader.getEvaluator().setSystemValue(key, null);
+            }
+          });
     } else if (listIndexes(pins.values()).size() >= MAX_VIEW_COUNT) {
-      evictOldestView(leader, (key, pin) -> !pin.isActive() || isIdle.test(key));
+      evictOldestView(leader, (key, pin) -> !pin.isActive() || isIdle.test(key, pin));
     }
   }
 
@@ -220,15 +221,19 @@ final class SnapshotPins {
   }
 
   private void deleteExpiredPins(Replica leader) {
-    listPins(leader)
-        .forEach(
-            (key, pin) -> {
-              if (ages.getReleaseAgeMs(leader.getShard(), key) >= leaseMs
-                  || ages.getAgeMs(leader.getShard(), key) >= maxTimeMs
-                  || pin.createdMs() + maxTimeMs < clock.getExpiryTimeMs()) {
-                leader.getEvaluator().setSystemValue(key, null);
-              }
-            });
+    Map<String, SnapshotPin> pins = listPins(leader);
+    long nowMs = getUptimeMs(pins.values());
+    pins.forEach(
+        (key, pin) -> {
+          if (!pin.hasUptimes()) {
+            leader
+                .getEvaluator()
+                .setSystemValue(key, pin.rewriteAt(nowMs, pin.isActive()).encode());
+          } else if (nowMs - pin.startUptimeMs() >= maxTimeMs
+              || (!pin.isActive() && nowMs - pin.writeUptimeMs() >= leaseMs)) {
+            leader.getEvaluator().setSystemValue(key, null);
+          }
+        });
   }
 
   /** Returns the pins, including the changes that are not applied yet. */

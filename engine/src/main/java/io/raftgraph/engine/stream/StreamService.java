@@ -100,7 +100,7 @@ public final class StreamService {
     PositionFinder.install(replicas, clock, fetches);
     SnapshotPins.install(loop, replicas, clock, views);
     LogPins.install(loop, replicas, clock);
-    GroupPositions.install(replicas);
+    GroupPositions.install(replicas, clock.getUptime());
     if (loop.equals(loop.getNode().getControlLoop())) {
       GroupCoordinator.install(loop, replicas);
       GroupMonitor.install(loop, replicas, clock, policies);

@@ -57,6 +57,23 @@ class SnapshotReleaseTest {
   }
 
   @Test
+  void rollingRestartsAndSlowClocksDoNotExtendASnapshot() {
+    streams.putVertex("row");
+    String token = abandonSnapshot(streams);
+    streams.cluster.getMachines().forEach(machine -> machine.wallClockOffsetMs = -86_400_000);
+    scheduler.runFor(MAX_TIME_NS - 15 * SECOND_NS);
+    for (Machine machine : streams.cluster.getMachines()) {
+      streams.cluster.crashNode(machine, SECOND_NS / 10);
+      scheduler.runFor(4 * SECOND_NS);
+    }
+    assertThat(getKeys(readUnreleased(token))).isEmpty();
+
+    scheduler.runFor(6 * SECOND_NS);
+
+    assertThat(readUnreleased(token).error.getCode()).isEqualTo(ErrorCode.TOKEN_EXPIRED);
+  }
+
+  @Test
   void readsAfterTheReleaseDoNotExtendASnapshot() {
     streams.putVertex("row");
     String token = abandonSnapshot(streams);
