@@ -1,5 +1,7 @@
 # What an import must know about earlier imports
 
+The matching of stored rows and the search for types that this entry describes were replaced; see `import-batches.md`.
+
 Outside checks found that the importer judged each file alone. It reset stored timestamps, wrote edges that a TTL deleted
 at once, gave one property two types, and derived edge keys from row indexes. So two files that began with the same payment
 lost one, and removing a rejected row doubled every later one.

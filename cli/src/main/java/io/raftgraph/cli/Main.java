@@ -13,6 +13,7 @@ import io.raftgraph.cli.bench.DemoCommand;
 import io.raftgraph.cli.bulk.ExportCommand;
 import io.raftgraph.cli.bulk.ImportCommand;
 import io.raftgraph.cli.cluster.ClusterCommand;
+import io.raftgraph.cli.common.BlockingOutputStream;
 import io.raftgraph.cli.common.CommandException;
 import io.raftgraph.cli.common.OutputOptions;
 import io.raftgraph.cli.common.StandardOutput;
@@ -38,7 +39,6 @@ import io.raftgraph.server.config.FileErrors;
 import io.raftgraph.server.config.HostPort;
 import io.raftgraph.server.json.ProtoJson;
 import java.io.FileDescriptor;
-import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -190,7 +190,7 @@ public final class Main {
   }
 
   private static PrintWriter openWriter(FileDescriptor descriptor) {
-    return new PrintWriter(new FileOutputStream(descriptor), true, UTF_8);
+    return new PrintWriter(new BlockingOutputStream(descriptor), true, UTF_8);
   }
 
   private static <T> CommandLine.ITypeConverter<T> createConverter(Function<String, T> parser) {

@@ -4,6 +4,8 @@ import static io.raftgraph.cli.bulk.InvalidRowException.quoteText;
 
 import io.raftgraph.cli.common.CommandException;
 import io.raftgraph.client.RaftGraphClient;
+import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.MaintenanceServiceGrpc;
 import io.raftgraph.protocol.v1.RecordImportBatchRequest;
 import io.raftgraph.protocol.v1.RecordImportBatchResponse;
@@ -19,16 +21,28 @@ import org.jspecify.annotations.Nullable;
 record BatchRecorder(RaftGraphClient client, @Nullable String batch) {
   /** Throws if the rows with {@code label} need a batch name and have none. */
   void recordBatch(String label, long fingerprint) {
-    RecordImportBatchResponse response =
-        client.call(
-            MaintenanceServiceGrpc.getRecordImportBatchMethod().toBuilder().setSafe(true).build(),
-            RecordImportBatchRequest.newBuilder()
-                .setLabel(label)
-                .setBatch(Objects.requireNonNullElse(batch, ""))
-                .setFingerprint(fingerprint | 1)
-                .build());
+    RecordImportBatchResponse response = sendRequest(label, fingerprint);
     if (!response.getAccepted()) {
       throw new CommandException(describeRefusal(label, response.getBatchesList()));
+    }
+  }
+
+  private RecordImportBatchResponse sendRequest(String label, long fingerprint) {
+    try {
+      return client.call(
+          MaintenanceServiceGrpc.getRecordImportBatchMethod().toBuilder().setSafe(true).build(),
+          RecordImportBatchRequest.newBuilder()
+              .setLabel(label)
+              .setBatch(Objects.requireNonNullElse(batch, ""))
+              .setFingerprint(fingerprint | 1)
+              .build());
+    } catch (RaftGraphException e) {
+      if (batch != null || e.getCode() != ErrorCode.UNAVAILABLE) {
+        throw e;
+      }
+      throw new CommandException(
+          "cannot check whether the label %s has edges, which may scan all vertices: %s%n  Raise --timeout, or add --batch NAME, which needs no scan."
+              .formatted(quoteText(label), e.getMessage()));
     }
   }
 

@@ -4,7 +4,6 @@ import static io.raftgraph.cli.bulk.InvalidRowException.quoteText;
 
 import io.raftgraph.graph.mutation.MutationView;
 import io.raftgraph.graph.store.Slice;
-import io.raftgraph.protocol.v1.EdgeTtl;
 import io.raftgraph.protocol.v1.PutEdge;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -16,8 +15,8 @@ import java.util.Map;
 final class ExpiryCheck {
   private final Map<Slice, Long> ttlsByLabel = new HashMap<>();
 
-  ExpiryCheck(List<EdgeTtl> ttls) {
-    ttls.forEach(ttl -> ttlsByLabel.put(Slice.of(ttl.getLabel()), ttl.getTtlMs()));
+  ExpiryCheck(Map<String, Long> ttlMsByLabel) {
+    ttlMsByLabel.forEach((label, ttlMs) -> ttlsByLabel.put(Slice.of(label), ttlMs));
   }
 
   /**

@@ -30,7 +30,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "export",
     description =
-        "Writes all vertices and edges to a file that import reads, while the cluster runs.")
+        "Writes all vertices, edges, TTLs and the schema to a file that import reads, while the cluster runs.")
 public final class ExportCommand implements Callable<Integer> {
   @Parameters(paramLabel = "FILE", description = "The JSON Lines file; gzipped if it ends in .gz.")
   Path file = Path.of("");
@@ -86,10 +86,13 @@ public final class ExportCommand implements Callable<Integer> {
                 "Exporting", ProgressBars.UNKNOWN_ROW_COUNT, output.getErrorWriter());
         ExecutorService encoders =
             Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors())) {
-      ExportWriter writer = new ExportWriter(target, InputFile.isCompressed(file), bar::stepBy);
+      ExportWriter writer =
+          new ExportWriter(
+              target, InputFile.isCompressed(file), Policies.readFromCluster(client), bar::stepBy);
       try (ChangeConsumer consumer =
           ChangeConsumer.newBuilder(client)
               .setStart(StartPosition.snapshot())
+              .setResumable(false)
               .setFollow(false)
               .setRetryTimeout(connection.getTimeout())
               .setOperations(Change.Operation.PUT_VERTEX, Change.Operation.PUT_OUT_EDGE)

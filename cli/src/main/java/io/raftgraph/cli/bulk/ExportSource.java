@@ -18,6 +18,7 @@ final class ExportSource implements ImportSource, RowFormat {
   private final InputFile file;
   private final long rowCount;
   private long headerLine;
+  private Policies policies = Policies.NONE;
   private Row trailer = new Row(0, List.of(""));
 
   /** Checks the header and the trailer of {@code file}. */
@@ -34,6 +35,10 @@ final class ExportSource implements ImportSource, RowFormat {
           trailer.line(),
           "the end line counts " + expectedCount + " rows, but the export has " + rowCount);
     }
+  }
+
+  Policies getPolicies() {
+    return policies;
   }
 
   @Override
@@ -126,23 +131,8 @@ final class ExportSource implements ImportSource, RowFormat {
     }
     if (headerLine == 0) {
       headerLine = lines.getFirst().line();
-      checkVersion(
-          file, JsonLinesTable.parseLine(lines.getFirst()).path(ExportFormat.VERSION_FIELD));
+      policies = ExportFormat.decodeHeader(file, lines.getFirst());
     }
     trailer = lines.getLast();
-  }
-
-  private static void checkVersion(InputFile file, JsonNode version) {
-    if (version.isMissingNode()) {
-      throw file.createError(
-          "is not a raftgraph export; other JSON Lines files need --edges or --vertices");
-    }
-    if (version.asInt() != ExportFormat.VERSION) {
-      throw file.createError(
-          "export format "
-              + version.asInt()
-              + " is not supported; expected "
-              + ExportFormat.VERSION);
-    }
   }
 }

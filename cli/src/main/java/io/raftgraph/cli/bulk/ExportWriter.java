@@ -28,11 +28,12 @@ final class ExportWriter implements ChangeHandler {
   private final LongAdder vertexCount = new LongAdder();
   private final LongAdder edgeCount = new LongAdder();
 
-  ExportWriter(OutputStream output, boolean compresses, LongConsumer progress) throws IOException {
+  ExportWriter(OutputStream output, boolean compresses, Policies policies, LongConsumer progress)
+      throws IOException {
     this.output = output;
     this.compresses = compresses;
     this.progress = progress;
-    writeLine(ExportFormat.HEADER);
+    writeLine(ExportFormat.encodeHeader(policies));
   }
 
   /**

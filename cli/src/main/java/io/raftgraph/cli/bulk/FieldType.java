@@ -1,5 +1,7 @@
 package io.raftgraph.cli.bulk;
 
+import io.raftgraph.protocol.v1.Property;
+
 /** How the text of a field becomes a value. */
 enum FieldType {
   STRING,
@@ -10,6 +12,17 @@ enum FieldType {
   TIMESTAMP,
   /** A JSON array. */
   LIST;
+
+  /** Returns the type of a stored value of {@code kind}. */
+  static FieldType of(Property.KindCase kind) {
+    return switch (kind) {
+      case INTEGER_VALUE -> INTEGER;
+      case DOUBLE_VALUE -> DOUBLE;
+      case BOOLEAN_VALUE -> BOOLEAN;
+      case LIST_VALUE -> LIST;
+      case STRING_VALUE, KIND_NOT_SET -> STRING;
+    };
+  }
 
   boolean isNumeric() {
     return this == INTEGER || this == DOUBLE;

@@ -25,11 +25,14 @@ final class ImportAnalysis implements Closeable {
 
   private final MappingOptions options;
   private final @Nullable StoredGraph graph;
+  private final PolicyImport policies;
   private final Set<InputFile> filesWithBackslashes = new HashSet<>();
   private ImportIndexes indexes = new ImportIndexes();
 
   /** {@code graph} is null in a dry run. */
-  ImportAnalysis(MappingOptions options, @Nullable StoredGraph graph) throws IOException {
+  ImportAnalysis(MappingOptions options, @Nullable StoredGraph graph, PolicyImport policies)
+      throws IOException {
+    this.policies = policies;
     this.options = options;
     this.graph = graph;
   }
@@ -39,7 +42,7 @@ final class ImportAnalysis implements Closeable {
    * No file moves past an export, which has both vertices and edges. They are valid until {@link
    * #close}.
    */
-  List<ImportSource> analyzeFiles(List<Path> paths, ExpiryCheck expiry, Consumer<String> warnings)
+  List<ImportSource> analyzeFiles(List<Path> paths, Consumer<String> warnings)
       throws IOException, InterruptedException {
     List<ImportSource> sources = readSources(paths.stream().map(InputFile::new).toList(), warnings);
     List<TableSource> tables =
@@ -51,7 +54,7 @@ final class ImportAnalysis implements Closeable {
     indexes.sets().buildTable();
     if (graph != null) {
       for (TableSource table : tables) {
-        expiry.checkMissingTimestamps(table, graph);
+        policies.createExpiryCheck(table).checkMissingTimestamps(table, graph);
       }
     }
     int start = 0;
@@ -115,17 +118,21 @@ final class ImportAnalysis implements Closeable {
     KnownTypes exportTypes = new KnownTypes(null);
     for (InputFile file : files) {
       if (!tables.containsKey(file)) {
-        exports.computeIfAbsent(file, ExportSource::new).collectTypes(propertyNames, exportTypes);
+        ExportSource export = exports.computeIfAbsent(file, ExportSource::new);
+        policies.addExport(export);
+        export.collectTypes(propertyNames, exportTypes);
       }
     }
-    KnownTypes knownTypes = new KnownTypes(graph);
+    TypeChooser.Origins origins =
+        new TypeChooser.Origins(
+            new DeclaredTypes(policies.getSchema()), new KnownTypes(graph), exportTypes);
     List<ImportSource> sources = new ArrayList<>();
     for (InputFile file : files) {
       TableAnalysis table = tables.get(file);
       sources.add(
           table == null
               ? requireNonNull(exports.get(file))
-              : table.createSource(knownTypes, exportTypes, warnings));
+              : table.createSource(origins, warnings));
     }
     return sources;
   }

@@ -4,8 +4,6 @@ import io.raftgraph.cli.common.ClientOptions;
 import io.raftgraph.cli.common.OutputOptions;
 import io.raftgraph.client.RaftGraphClient;
 import io.raftgraph.protocol.RaftGraphException;
-import io.raftgraph.protocol.v1.ListEdgeTtlsRequest;
-import io.raftgraph.protocol.v1.MaintenanceServiceGrpc;
 import io.raftgraph.server.json.ProtoJson;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -17,7 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.function.BiFunction;
+import java.util.function.Function;
 import me.tongfei.progressbar.ProgressBar;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -72,6 +70,9 @@ public final class ImportCommand implements Callable<Integer> {
       description = "Holds the state for --resume. Default: ./INPUT.progress.json.")
   @Nullable Path progressPath;
 
+  @Option(names = "--skip-policies", description = "Ignores the TTLs and the schema of an export.")
+  boolean skipsPolicies;
+
   @Mixin ClientOptions connection = new ClientOptions();
   @Mixin OutputOptions output = new OutputOptions();
 
@@ -80,7 +81,7 @@ public final class ImportCommand implements Callable<Integer> {
     checkOptions();
     if (isDryRun) {
       ImportTotals totals = new ImportTotals();
-      return importFiles(null, totals, 0, (_, _) -> row -> previewRow(row, totals));
+      return importFiles(null, totals, 0, _ -> row -> previewRow(row, totals));
     }
     try (RaftGraphClient client = connection.connect()) {
       return importIntoCluster(client);
@@ -105,19 +106,14 @@ public final class ImportCommand implements Callable<Integer> {
           client,
           totals,
           saved.map(ProgressFile.SavedProgress::rejectsBytes).orElse(0L),
-          (analysis, rejects) -> {
-            analysis
-                .getFingerprintsByLabel()
-                .forEach(new BatchRecorder(client, mapping.batch)::recordBatch);
-            return new ClusterDestination(client, progress, totals, rejects, rowsPerSecond);
-          });
+          rejects -> new ClusterDestination(client, progress, totals, rejects, rowsPerSecond));
     } catch (RaftGraphException e) {
       output
           .getErrorWriter()
           .println(
               switch (e.getCode()) {
                 case PERMISSION_DENIED ->
-                    "An import compares its files with the stored data, so its token needs the roles read and write, and for some files stream.";
+                    "An import needs the roles read and write, and stream for edge files whose endpoints have no labels.";
                 case FENCED ->
                     "Another run of this import started later and has taken over. If there is none, a clock was wrong: touch the first file and repeat the command.";
                 default ->
@@ -131,31 +127,28 @@ public final class ImportCommand implements Callable<Integer> {
       @Nullable RaftGraphClient client,
       ImportTotals totals,
       long rejectsBytes,
-      BiFunction<ImportAnalysis, RejectsFile, ImportDestination> destinationFactory)
+      Function<RejectsFile, ImportDestination> destinationFactory)
       throws IOException, InterruptedException {
     PrintWriter errorOutput = output.getErrorWriter();
     StoredGraph graph = client == null ? null : new StoredGraph(client, connection.getTimeout());
-    ExpiryCheck expiry =
-        new ExpiryCheck(
-            client == null
-                ? List.of()
-                : client
-                    .call(
-                        MaintenanceServiceGrpc.getListEdgeTtlsMethod().toBuilder()
-                            .setSafe(true)
-                            .build(),
-                        ListEdgeTtlsRequest.getDefaultInstance())
-                    .getTtlsList());
-    try (ImportAnalysis analysis = new ImportAnalysis(mapping, graph);
+    PolicyImport policies =
+        new PolicyImport(
+            client == null ? Policies.NONE : Policies.readFromCluster(client), skipsPolicies);
+    try (ImportAnalysis analysis = new ImportAnalysis(mapping, graph, policies);
         RejectsFile rejects =
             new RejectsFile(getRejectsPath(), rejectsBytes, totals, errorOutput)) {
       List<ImportSource> sources =
-          analysis.analyzeFiles(
-              getInputs(), expiry, warning -> errorOutput.println("warning: " + warning));
-      ImportDestination destination = destinationFactory.apply(analysis, rejects);
+          analysis.analyzeFiles(getInputs(), warning -> errorOutput.println("warning: " + warning));
+      if (client != null) {
+        analysis
+            .getFingerprintsByLabel()
+            .forEach(new BatchRecorder(client, mapping.batch)::recordBatch);
+        policies.applyPolicies(client, errorOutput);
+      }
       ImportReport report = new ImportReport(output, sources);
       report.printTypes();
-      importRows(sources, totals.getRowCount(), expiry, destination, rejects);
+      importRows(
+          sources, totals.getRowCount(), policies, destinationFactory.apply(rejects), rejects);
       rejects.syncContent();
       report.printTotals(totals, isDryRun, getRejectsPath());
     }
@@ -165,7 +158,7 @@ public final class ImportCommand implements Callable<Integer> {
   private void importRows(
       List<ImportSource> sources,
       long skippedRowCount,
-      ExpiryCheck expiry,
+      PolicyImport policies,
       ImportDestination destination,
       RejectsFile rejects)
       throws IOException {
@@ -176,7 +169,7 @@ public final class ImportCommand implements Callable<Integer> {
           ConversionPipeline.convertRows(
               source,
               skippedRowCount,
-              expiry::checkTimestamp,
+              policies.createExpiryCheck(source)::checkTimestamp,
               rows -> {
                 for (ConvertedRow row : rows) {
                   switch (row) {

@@ -59,15 +59,7 @@ final class KnownTypes {
 
   void addTypes(ElementLabel label, List<Property> properties) {
     for (Property property : properties) {
-      getTypes(label, property.getName())
-          .add(
-              switch (property.getKindCase()) {
-                case INTEGER_VALUE -> FieldType.INTEGER;
-                case DOUBLE_VALUE -> FieldType.DOUBLE;
-                case BOOLEAN_VALUE -> FieldType.BOOLEAN;
-                case LIST_VALUE -> FieldType.LIST;
-                default -> FieldType.STRING;
-              });
+      getTypes(label, property.getName()).add(FieldType.of(property.getKindCase()));
     }
   }
 }

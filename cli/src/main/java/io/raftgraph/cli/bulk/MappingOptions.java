@@ -70,6 +70,12 @@ final class MappingOptions {
   TimestampParser.@Nullable EpochUnit epochUnit;
 
   @Option(
+      names = "--allow-small-timestamps",
+      description =
+          "Accepts numeric timestamps from 12 January to 26 April 1970, which usually have the wrong unit.")
+  boolean allowsSmallTimestamps;
+
+  @Option(
       names = "--type",
       paramLabel = "COLUMN:TYPE",
       description =

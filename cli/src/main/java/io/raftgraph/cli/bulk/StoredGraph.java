@@ -138,6 +138,7 @@ final class StoredGraph {
     try (ChangeConsumer snapshot =
         ChangeConsumer.newBuilder(client)
             .setStart(StartPosition.snapshot())
+            .setResumable(false)
             .setFollow(false)
             .setRetryTimeout(timeout)
             .setOperations(Change.Operation.PUT_VERTEX)

@@ -2,7 +2,6 @@ package io.raftgraph.cli.bulk;
 
 import static io.raftgraph.cli.bulk.InvalidRowException.quoteText;
 
-import io.raftgraph.cli.bulk.KnownTypes.ElementLabel;
 import io.raftgraph.protocol.v1.VertexId;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -15,7 +14,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -145,72 +143,23 @@ final class TableAnalysis {
     return properties.stream().map(Column::name).toList();
   }
 
-  /**
-   * Chooses the types, and adds them to {@code knownTypes}. The label index must be complete.
-   *
-   * @param exportTypes separate from {@code knownTypes}, so that an export cannot hide a conflict
-   *     with the cluster
-   */
-  TableSource createSource(
-      KnownTypes knownTypes, KnownTypes exportTypes, Consumer<String> warnings) {
-    List<VertexId> endpoints = readSampledEndpoints();
-    columnsByLabel.forEach(
-        (label, columns) ->
-            knownTypes.sampleStoredTypes(
-                toElementLabel(label),
-                properties.stream()
-                    .filter(
-                        column ->
-                            columns.get(column.index())
-                                && !overriddenColumns.contains(column)
-                                && statistics.mayHaveValues(column))
-                    .map(Column::name)
-                    .toList(),
-                endpoints));
-    List<Column> typedColumns = new ArrayList<>();
-    for (Column column : properties) {
-      List<Set<FieldType>> typesByLabel =
-          statistics.mayHaveValues(column) ? getKnownTypes(column, knownTypes) : List.of();
-      ColumnType type =
-          statistics.chooseType(
-              column,
-              typesByLabel.stream().flatMap(Set::stream).collect(Collectors.toSet()),
-              warnings);
-      if (type == null) {
-        continue;
-      }
-      for (Set<FieldType> types : getKnownTypes(column, exportTypes)) {
-        checkConflict(column, type, types, "an export of this command");
-      }
-      for (Set<FieldType> types : typesByLabel) {
-        checkConflict(column, type, types, "the cluster or an earlier file");
-        types.add(type.getStoredType());
-      }
-      typedColumns.add(new Column(column.index(), column.name(), type, column.isSet()));
-    }
+  /** Chooses the types, and adds them to {@code origins}. The label index must be complete. */
+  TableSource createSource(TypeChooser.Origins origins, Consumer<String> warnings) {
+    List<Column> typedColumns =
+        new TypeChooser(
+                layout.withProperties(properties),
+                statistics,
+                columnsByLabel,
+                overriddenColumns,
+                origins)
+            .chooseTypes(readSampledEndpoints(), warnings);
+    long lastIndex = sample.getRowsByIndex().isEmpty() ? -1 : sample.getRowsByIndex().lastKey();
     return new TableSource(
         layout.withProperties(typedColumns),
         timestamp,
         parser,
         indexes,
-        new TableSource.Rows(
-            firstRowId,
-            rowCount,
-            sample.getRowsByIndex().isEmpty() ? -1 : sample.getRowsByIndex().lastKey(),
-            rowHasher,
-            identities));
-  }
-
-  private ElementLabel toElementLabel(String label) {
-    return new ElementLabel(layout.element() instanceof TableLayout.EdgeMapping, label);
-  }
-
-  /** Returns the result of {@link KnownTypes#getTypes} for each label that has {@code column}. */
-  private List<Set<FieldType>> getKnownTypes(Column column, KnownTypes knownTypes) {
-    return columnsByLabel.entrySet().stream()
-        .filter(entry -> entry.getValue().get(column.index()))
-        .map(entry -> knownTypes.getTypes(toElementLabel(entry.getKey()), column.name()))
-        .toList();
+        new TableSource.Rows(firstRowId, rowCount, lastIndex, rowHasher, identities));
   }
 
   private List<VertexId> readSampledEndpoints() {
@@ -225,23 +174,6 @@ final class TableAnalysis {
       }
     }
     return List.copyOf(endpoints);
-  }
-
-  private void checkConflict(
-      Column column, ColumnType type, Set<FieldType> knownTypes, String origin) {
-    if (!overriddenColumns.contains(column)
-        && !knownTypes.isEmpty()
-        && knownTypes.stream().noneMatch(type.getStoredType()::isComparableWith)) {
-      throw file.createError(
-          ("column %1$s has the type %3$s, but the property is %4$s in %5$s, and no filter would match both;"
-                  + " add --type %2$s:%4$s, or import this file and the earlier data with --type %2$s:%3$s")
-              .formatted(
-                  quoteText(column.name()),
-                  column.name(),
-                  type,
-                  new ColumnType(knownTypes.iterator().next(), false),
-                  origin));
-    }
   }
 
   private TableStatistics createStatistics() {

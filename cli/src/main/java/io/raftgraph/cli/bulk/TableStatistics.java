@@ -66,9 +66,12 @@ final class TableStatistics {
 
   /** See {@link TypeInference#chooseType}. */
   @Nullable ColumnType chooseType(
-      Column column, Set<FieldType> knownTypes, Consumer<String> warnings) {
+      Column column,
+      @Nullable ColumnType givenType,
+      Set<FieldType> knownTypes,
+      Consumer<String> warnings) {
     TypeInference inference = inferences.get(column);
-    return inference == null ? column.type() : inference.chooseType(knownTypes, warnings);
+    return inference == null ? givenType : inference.chooseType(givenType, knownTypes, warnings);
   }
 
   private void checkTimestamp(Column column, Row row) {

@@ -125,14 +125,18 @@ final class TypeInference {
    * Returns the column's type, or null if all its values are {@code NULL}. Throws if they are
    * ambiguous.
    *
+   * @param givenType the type from an option or the schema
    * @param knownTypes the types that the property already has
    */
-  @Nullable ColumnType chooseType(Set<FieldType> knownTypes, Consumer<String> warnings) {
-    if (column.type() != null) {
-      checkDecimalPoint();
-      return column.type();
+  @Nullable ColumnType chooseType(
+      @Nullable ColumnType givenType, Set<FieldType> knownTypes, Consumer<String> warnings) {
+    if (givenType != null && !givenType.equals(ColumnType.STRING)) {
+      if (givenType.element().isNumeric()) {
+        checkDecimalPoint();
+      }
+      return givenType;
     }
-    FieldType type = inferType(knownTypes, warnings);
+    FieldType type = givenType != null ? FieldType.STRING : inferType(knownTypes, warnings);
     if (type == FieldType.STRING && hasForm(ValueForm.NULL_WORD)) {
       warnings.accept(
           describeExample(

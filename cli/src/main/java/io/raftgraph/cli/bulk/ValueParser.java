@@ -6,12 +6,14 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.primitives.Longs;
 import io.raftgraph.client.Elements;
 import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.Timestamps;
 import io.raftgraph.protocol.v1.Property;
 import io.raftgraph.protocol.v1.Value;
 import io.raftgraph.server.json.ProtoJson;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
+import java.time.Instant;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -35,6 +37,7 @@ final class ValueParser {
 
   private final @Nullable Character decimalSeparator;
   private final TimestampParser.@Nullable EpochUnit epochUnit;
+  private final boolean allowsSmallTimestamps;
   private final DateParser dateParser;
   private final boolean mayUseDecimalComma;
   private final List<String> nullMarkers;
@@ -51,6 +54,7 @@ final class ValueParser {
     recognizesNullWord = isCsv && options.nullMarkers.isEmpty();
     nullMarkers = recognizesNullWord ? List.of("\\N") : options.nullMarkers;
     epochUnit = options.epochUnit;
+    allowsSmallTimestamps = options.allowsSmallTimestamps;
     dateParser = new DateParser(options.dateOrder);
   }
 
@@ -156,9 +160,16 @@ final class ValueParser {
   long parseTimestamp(String text, ZoneId zone) {
     String number =
         NumberSyntax.classifyText(text) == NumberSyntax.INVALID ? normalizeNumber(text) : text;
-    return NumberSyntax.classifyText(number) == NumberSyntax.INVALID
-        ? dateParser.parseDate(text, zone)
-        : TimestampParser.parseNumber(number, epochUnit);
+    if (NumberSyntax.classifyText(number) == NumberSyntax.INVALID) {
+      return dateParser.parseDate(text, zone);
+    }
+    long timestampMs = TimestampParser.parseNumber(number, epochUnit);
+    if (!allowsSmallTimestamps && Timestamps.isProbablyInSeconds(timestampMs)) {
+      throw new InvalidRowException(
+          "is %s, and so probably in a larger unit; check --timestamp-unit, or add --allow-small-timestamps"
+              .formatted(Instant.ofEpochMilli(timestampMs)));
+    }
+    return timestampMs;
   }
 
   private Object parseElement(String text, ColumnType type) {

@@ -98,7 +98,7 @@ class GraphFileImportTest {
 
   @Test
   void incompleteOrUnknownFileIsRefused() throws IOException {
-    String start = ExportFormat.HEADER + "\n" + EXPORTED_VERTEX;
+    String start = ExportFormat.encodeHeader(Policies.NONE) + "\n" + EXPORTED_VERTEX;
     DryRun.runImport("", writeFile("a", start)).assertRefusal("truncated");
     DryRun.runImport("", writeFile("b", start + EXPORT_TRAILER)).assertRefusal("counts 2 rows");
     DryRun.runImport("", writeFile("c", "{\"raftgraph_export\":3}\n")).assertRefusal("format 3");
@@ -114,7 +114,7 @@ class GraphFileImportTest {
             "",
             writeFile(
                 "a",
-                ExportFormat.HEADER
+                ExportFormat.encodeHeader(Policies.NONE)
                     + "\n"
                     + EXPORTED_VERTEX
                     + EXPORTED_VERTEX.replace("put_", "delete_")

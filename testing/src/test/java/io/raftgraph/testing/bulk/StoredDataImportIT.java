@@ -13,6 +13,7 @@ import io.raftgraph.testing.process.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -67,7 +68,10 @@ class StoredDataImportIT {
     assertThat(
             importEdges(
                     "login",
-                    "id,from,to,time\n1,ann,bob," + nowMs + "\n2,ann,bob," + nowMs / 1000,
+                    "id,from,to,time\n1,ann,bob,"
+                        + nowMs
+                        + "\n2,ann,bob,"
+                        + (nowMs - Duration.ofDays(31).toMillis()),
                     "--key=id",
                     "--timestamp=time",
                     "--timestamp-unit=ms")
@@ -128,6 +132,40 @@ class StoredDataImportIT {
     assertThat(readEdges("late"))
         .extracting(Edge::getTimestampMs)
         .containsExactly(1_700_000_000_000_000L);
+  }
+
+  @Test
+  void timestampInSecondsNeedsAnOptionAndSurvivesAnExport() throws IOException {
+    String content = "id,from,to,time\n1,ann,bob,1799537251";
+    assertRefused(
+        importEdges("early", content, "--key=id", "--timestamp=time", "--timestamp-unit=ms"),
+        "--allow-small-timestamps");
+    importEdges(
+            "early",
+            content,
+            "--key=id",
+            "--timestamp=time",
+            "--timestamp-unit=ms",
+            "--allow-small-timestamps")
+        .requireSuccess();
+    Path export = directory.resolve("early.jsonl");
+    cluster.runCommand("export", export.toString()).requireSuccess();
+    String edge =
+        Files.readAllLines(export).stream()
+            .filter(line -> line.contains("\"early\""))
+            .findFirst()
+            .orElseThrow();
+
+    runImport(
+            "{\"raftgraph_export\":2}\n"
+                + edge.replace("early", "earlier")
+                + "\n{\"end\":{\"edge_count\":1}}",
+            List.of())
+        .requireSuccess();
+
+    assertThat(readEdges("earlier"))
+        .extracting(Edge::getTimestampMs)
+        .containsExactly(1_799_537_251L);
   }
 
   @Test
@@ -287,7 +325,7 @@ class StoredDataImportIT {
     cluster.runCommand("export", "--overwrite", link.toString()).requireSuccess();
     assertThat(link).isSymbolicLink();
     try (Stream<String> lines = Files.lines(target)) {
-      assertThat(lines.findFirst()).hasValue("{\"raftgraph_export\":1}");
+      assertThat(lines.findFirst()).get().asString().startsWith("{\"raftgraph_export\":2");
     }
   }
 
