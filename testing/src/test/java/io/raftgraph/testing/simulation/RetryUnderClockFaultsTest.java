@@ -38,12 +38,14 @@ final class RetryUnderClockFaultsTest {
     SplittableRandom random = new SplittableRandom(seed);
     try (BlockingCluster cluster =
         new BlockingCluster(seed, Map.of("write.deduplication.window", "20s"))) {
+      ForwardTimeChecker timeChecker = new ForwardTimeChecker(cluster.cluster);
       cluster.runFor(Duration.ofSeconds(3));
       for (int round = 0; round < ROUND_COUNT; round++) {
         injectFaults(cluster, random);
         // Long enough for a step of cluster time.
         for (int step = 0; step < 8; step++) {
           cluster.runFor(Duration.ofSeconds(9));
+          timeChecker.checkTimes();
           requests.add(createIncrement(cluster, 1000L * random.nextInt(-10, 20)));
           sendWrite(cluster, requests.getLast());
           for (int retry = 0; retry < 10; retry++) {

@@ -6,6 +6,7 @@ import io.raftgraph.client.Mutations;
 import io.raftgraph.protocol.v1.Change;
 import io.raftgraph.protocol.v1.SubscribeRequest;
 import io.raftgraph.protocol.v1.WriteResponse;
+import io.raftgraph.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +38,16 @@ final class StartByTimeTest {
     long confirmedTimeMs = putVertex("confirmed");
     assertThat(readLabels(heldBackTimeMs)).containsExactly("held-back", "confirmed");
     assertThat(readLabels(confirmedTimeMs)).containsExactly("confirmed");
+  }
+
+  @Test
+  @ExpectedFailure("commit times follow a majority of slow clocks, which no node can detect")
+  void majorityOfSlowClocksHidesNoChange() {
+    cluster.setClockError(1, Duration.ofSeconds(-25));
+    cluster.setClockError(2, Duration.ofSeconds(-25));
+    cluster.runFor(Duration.ofSeconds(70));
+
+    assertThat(readLabels(putVertex("early"))).containsExactly("early");
   }
 
   @Test
