@@ -62,9 +62,11 @@ class SnapshotFileTest {
     for (int index = 0; index < 3; index++) {
       streams.putVertex("row" + index);
       tokens.add(beginSnapshot());
+      streams.scheduler.runFor(SECOND_NS);
     }
     members.forEach(machine -> machine.stallsBulkTasks = false);
     streams.scheduler.runFor(5 * SECOND_NS);
+    assertThat(members).allSatisfy(machine -> assertThat(listFiles(machine)).hasSize(3));
 
     restartMachines(members);
 
