@@ -70,6 +70,7 @@ public final class SchemaEnforcer {
     if (candidateChecker != null && stagedViolation == null) {
       String violation = checkElement(candidateChecker, put, stored);
       if (violation != null && rules.isPrepared()) {
+        // Logs no outcome, so the coordinator retries until the candidate is decided.
         throw new RejectedException(Rejection.DELETION_IN_PROGRESS);
       }
       stagedViolation = violation;

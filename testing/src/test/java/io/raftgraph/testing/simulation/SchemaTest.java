@@ -38,6 +38,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class SchemaTest {
   private static final String DECLARATIONS =
@@ -245,15 +246,18 @@ final class SchemaTest {
   @Test
   void nodeThatMissedAChangeRefusesNoNewlyDeclaredLabel() {
     applySchema(STRICT.toBuilder().clearEdges().build());
-    cluster.cluster.getMachine(3).stallsBackgroundTasks = true;
-    cluster.isolateNode(3);
     cluster.runFor(Duration.ofSeconds(5));
-    applySchema(STRICT);
-    cluster.healNetwork();
-    cluster.runFor(Duration.ofSeconds(2));
+    int metadataNode = cluster.findLeader(SHARD_COUNT).orElseThrow();
+    int staleNode = metadataNode % NODE_COUNT + 1;
+    cluster.crashNode(staleNode, Duration.ofHours(1));
+    cluster.call(
+        metadataNode, ApplySchemaRequest.newBuilder().setSchema(STRICT).build(), Empty.parser());
+    cluster.restartNode(staleNode);
+    // The node cannot store, and so does not use, newer metadata.
+    cluster.cluster.getMachine(staleNode).stallsBackgroundTasks = true;
 
     Message query = parseRequest("traverse", "'start': [$], 'steps': [{'labels': ['paid']}]");
-    assertThat(cluster.call(3, query, TraverseResponse.parser()).getMissingStartList())
+    assertThat(cluster.call(staleNode, query, TraverseResponse.parser()).getMissingStartList())
         .containsExactly(PAYER);
   }
 
@@ -263,13 +267,8 @@ final class SchemaTest {
       unreplicated.call(
           ApplySchemaRequest.newBuilder().setSchema(STRICT).build(), ApplySchemaResponse.parser());
       int metadataNode = unreplicated.findLeader(SHARD_COUNT).orElseThrow();
-      int shard =
-          IntStream.range(0, SHARD_COUNT)
-              .filter(index -> unreplicated.findLeader(index).orElseThrow() != metadataNode)
-              .findFirst()
-              .orElseThrow();
-      int node = unreplicated.findLeader(shard).orElseThrow();
-      VertexId vertex = BlockingCluster.findVertex("account", shard);
+      int node = metadataNode % NODE_COUNT + 1;
+      VertexId vertex = findVertexOnNode(unreplicated, node);
       unreplicated.crashNode(metadataNode, Duration.ofHours(1));
       unreplicated.crashNode(node, Duration.ZERO);
       unreplicated.runFor(Duration.ofSeconds(10));
@@ -313,6 +312,93 @@ final class SchemaTest {
                   .getSchema())
           .isEqualTo(TYPED);
     }
+  }
+
+  /** Each node in turn is lost with the only replicas of its groups, once the metadata group. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void rebuiltGroupsEnforceAndChangeTheSchema(int lostNode) {
+    try (BlockingCluster unreplicated = new BlockingCluster(1, 1, Map.of())) {
+      int node = lostNode % NODE_COUNT + 1;
+      ApplySchemaRequest.Builder request = ApplySchemaRequest.newBuilder();
+      unreplicated.call(node, request.setSchema(TYPED).build(), Empty.parser());
+      unreplicated.runFor(Duration.ofSeconds(3));
+      unreplicated.crashNode(lostNode, Duration.ofDays(1));
+      unreplicated.runFor(Duration.ofSeconds(10));
+      unreplicated.forceLeader(node);
+      List<WriteRequest> writes =
+          IntStream.range(0, SHARD_COUNT)
+              .mapToObj(shard -> BlockingCluster.findVertex("account", shard))
+              .map(id -> Mutations.createRequest(Mutations.putVertex(id, Map.of("risk", "1"))))
+              .toList();
+
+      for (WriteRequest write : writes) {
+        assertThatThrownBy(() -> unreplicated.call(node, write, Empty.parser()))
+            .hasMessageContaining("is declared as integer");
+      }
+      unreplicated.call(node, request.setSchema(STRICT).build(), Empty.parser());
+      unreplicated.call(
+          node, request.setSchema(Schema.getDefaultInstance()).build(), Empty.parser());
+      for (WriteRequest write : writes) {
+        assertThat(unreplicated.call(node, write, WriteResponse.parser()).getResultsCount())
+            .isOne();
+      }
+    }
+  }
+
+  @Test
+  void validationWaitsForTheMirrorOfACorrectedEdge() {
+    try (BlockingCluster unreplicated = new BlockingCluster(1, 1, Map.of())) {
+      SchemaChecker checker = new SchemaChecker(SHARD_COUNT, new Coverage());
+      unreplicated.cluster.observer.commitListener =
+          (replica, entry, _) -> checker.checkCommit(replica, entry);
+      unreplicated.runFor(Duration.ofSeconds(3));
+      int metadataNode = unreplicated.findLeader(SHARD_COUNT).orElseThrow();
+      int sourceNode = metadataNode % NODE_COUNT + 1;
+      int targetNode = sourceNode % NODE_COUNT + 1;
+      VertexId source = findVertexOnNode(unreplicated, sourceNode);
+      VertexId target = findVertexOnNode(unreplicated, targetNode);
+
+      // Both mirrors are lost, and are sent again after a timeout.
+      unreplicated.cluster.network.lossProbability = 1;
+      for (Object amount : List.of("100", 100)) {
+        Mutation put = Mutations.putEdge(source, "paid", target, "", Map.of("amount", amount));
+        var _ = unreplicated.send(sourceNode, Mutations.createRequest(put));
+        unreplicated.runFor(Duration.ofMillis(10));
+      }
+      unreplicated.cluster.network.lossProbability = 0;
+      assertThat(unreplicated.cluster.observer.getUnmirroredChangeCount()).isEqualTo(2);
+
+      unreplicated.call(
+          metadataNode, ApplySchemaRequest.newBuilder().setSchema(TYPED).build(), Empty.parser());
+
+      assertThat(unreplicated.cluster.observer.getUnmirroredChangeCount()).isZero();
+    }
+  }
+
+  /** The mirror of a correction is not awaited, so a clean out half proves nothing. */
+  @Test
+  void validationChecksAnInHalfWhoseOutHalfIsCorrectedLater() {
+    putPayments();
+    VertexId target = BlockingCluster.findVertex("account", 2);
+    cluster.write(List.of(Mutations.putEdge(PAYER, "paid", target, "", 0, Map.of("amount", "1"))));
+    CompletableFuture<byte[]> change =
+        cluster.send(1, ApplySchemaRequest.newBuilder().setSchema(TYPED).build());
+    cluster.runFor(Duration.ofMillis(100));
+
+    cluster.write(List.of(Mutations.putEdge(PAYER, "paid", target, "", 0, Map.of("amount", 1))));
+    cluster.runUntil(change::isDone);
+
+    assertThat(change.exceptionNow()).hasMessageContaining("the value is a string");
+  }
+
+  private static VertexId findVertexOnNode(BlockingCluster unreplicated, int nodeId) {
+    return BlockingCluster.findVertex(
+        "account",
+        IntStream.range(0, SHARD_COUNT)
+            .filter(shard -> unreplicated.findLeader(shard).orElseThrow() == nodeId)
+            .findFirst()
+            .orElseThrow());
   }
 
   /** Returns once the shards without payments have been scanned. */
