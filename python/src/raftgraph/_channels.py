@@ -55,6 +55,9 @@ class Channels:
         if token:
             self._metadata.append(("authorization", f"Bearer {token}"))
         self._cluster_id: int | None = None
+        self.plan_id = 0
+        """The id of the last known recovery plan, or 0."""
+        self.fenced_addresses: set[str] = set()
         self._pool: dict[str, grpc.aio.Channel] = {}
         self._call_counts: Counter[grpc.aio.Channel] = Counter()
 
@@ -65,6 +68,22 @@ class Channels:
             self._metadata.append(("raftgraph-cluster-id", str(cluster_id)))
         elif cluster_id != self._cluster_id:
             raise RaftGraphError("UNAVAILABLE", "the node belongs to another cluster")
+
+    def follow_plan(self, cluster_map: Any) -> bool:
+        """Restricts all later calls to the last recovery plan of `cluster_map` and its successors.
+
+        Returns whether that plan is new.
+        """
+        plans = cluster_map.recovery_plans
+        if self.plan_id and all(plan.id != self.plan_id for plan in plans):
+            raise RaftGraphError("UNAVAILABLE", "admin force-leader has fenced the node")
+        if not plans or plans[-1].id == self.plan_id:
+            return False
+        self.plan_id = plans[-1].id
+        self.fenced_addresses = {
+            node.grpc_address for node in cluster_map.nodes if node.id not in plans[-1].members
+        }
+        return True
 
     def open_channel(self, address: str) -> grpc.aio.Channel:
         target = f"dns:///{address}"
@@ -90,6 +109,8 @@ class Channels:
             (response_class or message_factory.GetMessageClass(method.output_type)).FromString,
         )
         metadata = list(self._metadata)
+        if self.plan_id:
+            metadata.append(("raftgraph-plan-id", str(self.plan_id)))
         if deadline_time_ms:
             metadata.append(("raftgraph-deadline-time-ms", str(deadline_time_ms)))
         return stub(*request, metadata=tuple(metadata), **options)

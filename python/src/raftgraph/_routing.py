@@ -150,8 +150,10 @@ class Router:
         )
         # The calls of the first search carry no cluster id, and several of them may be answered.
         self._channels.bind_to_cluster(table.cluster_map.cluster_id)
+        has_new_plan = self._channels.follow_plan(table.cluster_map)
         if (
             self.table is not None
+            and not has_new_plan
             and table.cluster_map.version < self.table.cluster_map.version
             and address not in self.addresses_by_node.values()
         ):
@@ -160,6 +162,7 @@ class Router:
         self.search_error = None
         if (
             self.table is None
+            or has_new_plan
             or table.routing_version >= self.table.routing_version
             or time.monotonic() - self._update_time > _VERSION_VALIDITY_S
         ):

@@ -25,6 +25,7 @@ class NodeStream(ABC):
         self.is_closed = False
         self._channels = channels
         self._channel = channels.open_channel(address)
+        self._plan_id = channels.plan_id
         self._has_output = asyncio.Event()
         self._failure: asyncio.Future[BaseException] = asyncio.Future()
         self._tasks = TaskSet(self._record_failure)
@@ -74,6 +75,11 @@ class NodeStream(ABC):
         while True:
             await asyncio.sleep(TICK_MS / 1000)
             self._silence_ms += TICK_MS
+            if (
+                self._plan_id != self._channels.plan_id
+                and self.address in self._channels.fenced_addresses
+            ):
+                raise TransportError("UNAVAILABLE", f"admin force-leader has fenced {self.address}")
             self._handle_tick()
 
     @abstractmethod

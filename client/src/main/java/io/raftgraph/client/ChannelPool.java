@@ -1,4 +1,10 @@
 package io.raftgraph.client;
+import io.raftgraph.protocol.v1.ClusterMap;
+import io.raftgraph.protocol.v1.NodeInfo;
+import java.util.Optional;
+import io.raftgraph.protocol.PlanIdHeader;
+import io.raftgraph.protocol.v1.RecoveryPlan;
+
 
 import io.grpc.CallOptions;
 import io.grpc.Channel;
@@ -31,8 +37,10 @@ final class ChannelPool {
   /** The value of {@link ClusterIdHeader}, or null before the first routing table. */
   private volatile @Nullable String clusterId;
 
-  ChannelPool(
-      EventLoop loop,
+  /** The value of {@link PlanIdHeader}, or null while no routing table has had a recovery plan. */
+ private volatile @Nullable String planId;
+
+ ChannelPool( EventLoop loop,
       ChannelCredentials credentials,
       @Nullable ClientInterceptor interceptor,
       @Nullable String token,
@@ -64,6 +72,28 @@ final class ChannelPool {
     clusterId = Long.toUnsignedString(nodeClusterId);
   }
 
+  /**
+   * Restricts all later calls to the last recovery plan of {@code map} and its successors. A new plan ends the open
+   * calls to the nodes that it has fenced.
+   *
+   * @return whether the plan is new
+   * @throws io.raftgraph.protocol.RaftGraphException if it is no successor of the known plan
+   */
+  synchronized boolean followPlan(ClusterMap map) {
+    List<RecoveryPlan> plans = map.getRecoveryPlansList();
+    PlanIdHeader.checkPlan(planId, plans);
+    if (plans.isEmpty() || PlanIdHeader.formatValue(plans.getLast()).equals(planId)) {
+      return false;
+    }
+    planId = PlanIdHeader.formatValue(plans.getLast());
+    for (NodeInfo node : map.getNodesList()) {
+      if (!plans.getLast().getMembersList().contains(node.getId())) {
+        Optional.ofNullable(channels.remove(node.getGrpcAddress())).ifPresent(ManagedChannel::shutdownNow);
+      }
+    }
+    return true;
+  }
+
   synchronized void close() {
     closed = true;
     channels.values().forEach(ManagedChannel::shutdownNow);
@@ -90,7 +120,7 @@ final class ChannelPool {
       if (boundClusterId != null) {
         callHeaders.put(ClusterIdHeader.KEY, boundClusterId);
       }
-      return MetadataUtils.newAttachHeadersInterceptor(callHeaders)
+      String boundPlanId = planId; if (boundPlanId != null) { callHeaders.put(PlanIdHeader.KEY, boundPlanId); } return MetadataUtils.newAttachHeadersInterceptor(callHeaders)
           .interceptCall(method, options, next);
     }
   }

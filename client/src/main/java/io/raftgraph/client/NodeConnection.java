@@ -123,7 +123,10 @@ final class NodeConnection implements BatchStream.Listener {
     return false;
   }
 
-  int getUnansweredCount() {
+  /** Returns whether a recovery plan has fenced the node since this connection was created. */
+ boolean isChannelClosed() { return channel.isShutdown(); }
+
+ int getUnansweredCount() {
     return unsentCalls.size() + sentCalls.size();
   }
 

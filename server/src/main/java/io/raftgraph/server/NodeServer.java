@@ -90,7 +90,7 @@ public final class NodeServer {
     api =
         new ApiContext(
             settings,
-            starter::getClusterId,
+            starter::getClusterId, platform::getRecoveryPlans,
             loops,
             IntStream.range(0, loops.size())
                 .mapToObj(

@@ -1,4 +1,6 @@
 package io.raftgraph.server;
+import io.raftgraph.protocol.v1.RecoveryPlan;
+
 
 import static java.util.Objects.requireNonNull;
 
@@ -62,6 +64,7 @@ final class ServerPlatform implements Platform {
   private final WalThread walThread;
   private final CompilerActivity compilerActivity = new CompilerActivity();
   private volatile @Nullable PeerTransport transport;
+  private volatile List<RecoveryPlan> recoveryPlans = List.of();
   private volatile BooleanSupplier isCatchingUp = () -> true;
 
   @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on it; see conf/jvm.options.
@@ -93,7 +96,10 @@ final class ServerPlatform implements Platform {
     }
   }
 
-  /** Connects {@code engine} to its peers, and starts to drive its loops and its WAL. */
+  /** Returns the recovery plans that the node has followed. */
+ List<RecoveryPlan> getRecoveryPlans() { return recoveryPlans; }
+
+ /** Connects {@code engine} to its peers, and starts to drive its loops and its WAL. */
   void startEngine(Engine engine, PeerSockets sockets) {
     Topology topology = engine.getNode().getControlLoop().getTopology();
     PeerTransport peers =
@@ -102,10 +108,10 @@ final class ServerPlatform implements Platform {
         new Topology.Listener() {
           @Override
           public void onMapChanged() {
-            peers.updateMap(topology.getClusterMap());
+            recoveryPlans = topology.getClusterMap().getRecoveryPlansList(); peers.updateMap(topology.getClusterMap());
           }
         });
-    transport = peers;
+    transport = peers; recoveryPlans = topology.getClusterMap().getRecoveryPlansList();
     FunctionCounter.builder(
             "raftgraph.peer.dropped.batches", sockets.getDroppedFrames(), LongAdder::sum)
         .register(registry);
@@ -243,8 +249,10 @@ final class ServerPlatform implements Platform {
 
       @Override
       public void onDisconnected(int nodeId) {
-        engine.onPeerDisconnected(nodeId);
-      }
+        engine.onPeerDisconnected(nodeId); }
+
+ @Override
+ public boolean isFenced() { return engine.getNode().isFenced(); }
     };
   }
 }

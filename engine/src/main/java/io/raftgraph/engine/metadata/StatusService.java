@@ -1,4 +1,7 @@
 package io.raftgraph.engine.metadata;
+import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.RaftGraphException;
+
 
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.FunctionCounter;
@@ -103,6 +106,9 @@ public final class StatusService {
   }
 
   private RoutingResponse getRouting() {
+    if (loop.getNode().isFenced()) {
+      throw new RaftGraphException(ErrorCode.UNAVAILABLE, "admin force-leader has continued the cluster without node %d; stop it, and delete its data directory".formatted(loop.getNodeId()));
+    }
     RoutingResponse.Builder routing =
         RoutingResponse.newBuilder()
             .setClusterMap(topology.getClusterMap())

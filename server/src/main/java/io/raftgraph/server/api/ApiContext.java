@@ -1,4 +1,11 @@
 package io.raftgraph.server.api;
+import io.raftgraph.protocol.ClusterIdHeader;
+import java.util.function.Function;
+import io.raftgraph.protocol.PlanIdHeader;
+import io.raftgraph.protocol.v1.RecoveryPlan;
+import java.util.function.Supplier;
+
+import io.grpc.Metadata;
 
 import io.raftgraph.engine.runtime.Settings;
 import io.raftgraph.server.loop.ServerLoop;
@@ -16,13 +23,19 @@ import org.jspecify.annotations.Nullable;
  */
 public record ApiContext(
     Settings settings,
-    LongSupplier clusterId,
+    LongSupplier clusterId, Supplier<List<RecoveryPlan>> recoveryPlans,
     ServerLoops loops,
     List<RequestDispatcher> dispatchers,
     Authenticator authenticator,
     ReceiveBudget receiveBudget,
     SendBudget sendBudget,
     @Nullable TlsContexts tls) {
+
+  /** Refuses a call whose headers name another cluster, or a recovery plan that this node has not followed. */
+  public void checkTarget(Function<Metadata.Key<String>, @Nullable String> getHeader) {
+    ClusterIdHeader.checkCluster(getHeader.apply(ClusterIdHeader.KEY), clusterId.getAsLong());
+    PlanIdHeader.checkPlan(getHeader.apply(PlanIdHeader.KEY), recoveryPlans.get());
+  }
 
   /** Returns the dispatcher of the calling loop. */
   public RequestDispatcher getCurrentDispatcher() {

@@ -249,7 +249,7 @@ public final class GrpcServer {
         .keepAliveTime(KEEPALIVE_SECONDS, TimeUnit.SECONDS)
         .permitKeepAliveTime(1, TimeUnit.SECONDS)
         .permitKeepAliveWithoutCalls(true)
-        .intercept(new GuardInterceptor(api.authenticator(), api.clusterId()))
+        .intercept(new GuardInterceptor(api))
         .addTransportFilter(
             GrpcConnection.createFilter(
                 limiter,

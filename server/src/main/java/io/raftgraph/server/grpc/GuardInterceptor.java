@@ -1,4 +1,6 @@
 package io.raftgraph.server.grpc;
+import io.raftgraph.server.api.ApiContext;
+
 
 import io.grpc.ForwardingServerCallListener;
 import io.grpc.Metadata;
@@ -26,17 +28,14 @@ final class GuardInterceptor implements ServerInterceptor {
   private static final int MAX_HEALTH_REQUEST_BYTES = 1024;
 
   private final Authenticator authenticator;
-  private final LongSupplier clusterId;
+  private final ApiContext api;
   private final Map<String, ApiMethod> methodsByName =
       ApiMethods.ALL.stream()
           .collect(
               Collectors.toMap(
                   method -> method.grpcMethod().getFullMethodName(), method -> method));
 
-  GuardInterceptor(Authenticator authenticator, LongSupplier clusterId) {
-    this.clusterId = clusterId;
-    this.authenticator = authenticator;
-  }
+  GuardInterceptor(ApiContext api) { this.api = api; this.authenticator = api.authenticator(); }
 
   @Override
   public <Q, R> ServerCall.Listener<Q> interceptCall(
@@ -51,7 +50,7 @@ final class GuardInterceptor implements ServerInterceptor {
     GuardedCall<Q, R> guardedCall;
     try {
       // Checked first: UNAUTHENTICATED from another cluster would end the client's retries.
-      ClusterIdHeader.checkCluster(headers.get(ClusterIdHeader.KEY), clusterId.getAsLong());
+      api.checkTarget(headers::get);
       Principal principal =
           method == null
               ? authenticator.authorize(authorization, AccessRole.ROLE_ANY)

@@ -62,8 +62,7 @@ final class HttpRouter {
   /** Returns the handler of {@code request}, or throws {@link RaftGraphException} to refuse it. */
   BodyHandler routeRequest(Channel channel, HttpRequest request, Runnable onAuthorized) {
     browserGuard.checkHeaders(request.headers());
-    ClusterIdHeader.checkCluster(
-        request.headers().get(ClusterIdHeader.KEY.name()), api.clusterId().getAsLong());
+    api.checkTarget(key -> request.headers().get(key.name()));
     QueryStringDecoder uri =
         new QueryStringDecoder(SCHEME_AND_AUTHORITY.matcher(request.uri()).replaceFirst(""));
     String path = uri.rawPath();
