@@ -51,7 +51,9 @@ final class CallRouter {
     connections.clear();
     for (NodeInfo node : topology.getNodes()) {
       NodeConnection existing = obsolete.get(node.getId());
-      if (existing != null && existing.address.equals(node.getGrpcAddress()) && !existing.isChannelClosed()) {
+      if (existing != null
+          && existing.address.equals(node.getGrpcAddress())
+          && !existing.isChannelClosed()) {
         obsolete.remove(node.getId());
         connections.put(node.getId(), existing);
       } else {

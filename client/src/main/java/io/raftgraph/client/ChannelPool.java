@@ -1,10 +1,4 @@
 package io.raftgraph.client;
-import io.raftgraph.protocol.v1.ClusterMap;
-import io.raftgraph.protocol.v1.NodeInfo;
-import java.util.Optional;
-import io.raftgraph.protocol.PlanIdHeader;
-import io.raftgraph.protocol.v1.RecoveryPlan;
-
 
 import io.grpc.CallOptions;
 import io.grpc.Channel;
@@ -17,10 +11,15 @@ import io.grpc.MethodDescriptor;
 import io.grpc.netty.shaded.io.netty.channel.EventLoop;
 import io.grpc.stub.MetadataUtils;
 import io.raftgraph.protocol.ClusterIdHeader;
+import io.raftgraph.protocol.PlanIdHeader;
 import io.raftgraph.protocol.RackLocalHeader;
+import io.raftgraph.protocol.v1.ClusterMap;
+import io.raftgraph.protocol.v1.NodeInfo;
+import io.raftgraph.protocol.v1.RecoveryPlan;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** One lazily connected gRPC channel per address. Thread-safe. */
@@ -38,9 +37,10 @@ final class ChannelPool {
   private volatile @Nullable String clusterId;
 
   /** The value of {@link PlanIdHeader}, or null while no routing table has had a recovery plan. */
- private volatile @Nullable String planId;
+  private volatile @Nullable String planId;
 
- ChannelPool( EventLoop loop,
+  ChannelPool(
+      EventLoop loop,
       ChannelCredentials credentials,
       @Nullable ClientInterceptor interceptor,
       @Nullable String token,
@@ -73,8 +73,8 @@ final class ChannelPool {
   }
 
   /**
-   * Restricts all later calls to the last recovery plan of {@code map} and its successors. A new plan ends the open
-   * calls to the nodes that it has fenced.
+   * Restricts all later calls to the last recovery plan of {@code map} and its successors. A new
+   * plan ends the open calls to the nodes that it has fenced.
    *
    * @return whether the plan is new
    * @throws io.raftgraph.protocol.RaftGraphException if it is no successor of the known plan
@@ -88,7 +88,8 @@ final class ChannelPool {
     planId = PlanIdHeader.formatValue(plans.getLast());
     for (NodeInfo node : map.getNodesList()) {
       if (!plans.getLast().getMembersList().contains(node.getId())) {
-        Optional.ofNullable(channels.remove(node.getGrpcAddress())).ifPresent(ManagedChannel::shutdownNow);
+        Optional.ofNullable(channels.remove(node.getGrpcAddress()))
+            .ifPresent(ManagedChannel::shutdownNow);
       }
     }
     return true;
@@ -120,7 +121,11 @@ final class ChannelPool {
       if (boundClusterId != null) {
         callHeaders.put(ClusterIdHeader.KEY, boundClusterId);
       }
-      String boundPlanId = planId; if (boundPlanId != null) { callHeaders.put(PlanIdHeader.KEY, boundPlanId); } return MetadataUtils.newAttachHeadersInterceptor(callHeaders)
+      String boundPlanId = planId;
+      if (boundPlanId != null) {
+        callHeaders.put(PlanIdHeader.KEY, boundPlanId);
+      }
+      return MetadataUtils.newAttachHeadersInterceptor(callHeaders)
           .interceptCall(method, options, next);
     }
   }

@@ -124,9 +124,11 @@ final class NodeConnection implements BatchStream.Listener {
   }
 
   /** Returns whether a recovery plan has fenced the node since this connection was created. */
- boolean isChannelClosed() { return channel.isShutdown(); }
+  boolean isChannelClosed() {
+    return channel.isShutdown();
+  }
 
- int getUnansweredCount() {
+  int getUnansweredCount() {
     return unsentCalls.size() + sentCalls.size();
   }
 

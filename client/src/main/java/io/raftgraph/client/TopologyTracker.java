@@ -165,14 +165,16 @@ final class TopologyTracker {
     // The calls of the first search carry no cluster id, and several of them may be answered.
     channels.bindToCluster(routing.getClusterMap().getClusterId());
     boolean hasNewPlan = channels.followPlan(routing.getClusterMap());
- if (!hasNewPlan && routing.getClusterMap().getVersion() < topology.routing().getClusterMap().getVersion()
+    if (!hasNewPlan
+        && routing.getClusterMap().getVersion() < topology.routing().getClusterMap().getVersion()
         && topology.getNodes().stream().noneMatch(node -> node.getGrpcAddress().equals(address))) {
       // A seed may have missed its own removal.
       throw new RaftGraphException(ErrorCode.UNAVAILABLE, address + " has an outdated cluster map");
     }
     searchError = null;
     long nowMs = MonotonicClock.getTimeMs();
-    if (hasNewPlan || Long.compareUnsigned(routing.getRoutingVersion(), topology.routing().getRoutingVersion())
+    if (hasNewPlan
+        || Long.compareUnsigned(routing.getRoutingVersion(), topology.routing().getRoutingVersion())
             >= 0
         || nowMs - updateTimeMs > VERSION_VALIDITY_MS) {
       topology = new Topology(keepKnownLeaders(routing));

@@ -90,7 +90,8 @@ public final class NodeServer {
     api =
         new ApiContext(
             settings,
-            starter::getClusterId, platform::getRecoveryPlans,
+            starter::getClusterId,
+            platform::getRecoveryPlans,
             loops,
             IntStream.range(0, loops.size())
                 .mapToObj(

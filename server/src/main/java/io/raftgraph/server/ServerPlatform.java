@@ -1,6 +1,4 @@
 package io.raftgraph.server;
-import io.raftgraph.protocol.v1.RecoveryPlan;
-
 
 import static java.util.Objects.requireNonNull;
 
@@ -11,6 +9,7 @@ import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Platform;
 import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.protocol.v1.NodeInfo;
+import io.raftgraph.protocol.v1.RecoveryPlan;
 import io.raftgraph.server.config.NodeDirectories;
 import io.raftgraph.server.loop.LoadMonitor;
 import io.raftgraph.server.loop.MemoryThread;
@@ -97,9 +96,11 @@ final class ServerPlatform implements Platform {
   }
 
   /** Returns the recovery plans that the node has followed. */
- List<RecoveryPlan> getRecoveryPlans() { return recoveryPlans; }
+  List<RecoveryPlan> getRecoveryPlans() {
+    return recoveryPlans;
+  }
 
- /** Connects {@code engine} to its peers, and starts to drive its loops and its WAL. */
+  /** Connects {@code engine} to its peers, and starts to drive its loops and its WAL. */
   void startEngine(Engine engine, PeerSockets sockets) {
     Topology topology = engine.getNode().getControlLoop().getTopology();
     PeerTransport peers =
@@ -108,10 +109,12 @@ final class ServerPlatform implements Platform {
         new Topology.Listener() {
           @Override
           public void onMapChanged() {
-            recoveryPlans = topology.getClusterMap().getRecoveryPlansList(); peers.updateMap(topology.getClusterMap());
+            recoveryPlans = topology.getClusterMap().getRecoveryPlansList();
+            peers.updateMap(topology.getClusterMap());
           }
         });
-    transport = peers; recoveryPlans = topology.getClusterMap().getRecoveryPlansList();
+    transport = peers;
+    recoveryPlans = topology.getClusterMap().getRecoveryPlansList();
     FunctionCounter.builder(
             "raftgraph.peer.dropped.batches", sockets.getDroppedFrames(), LongAdder::sum)
         .register(registry);
@@ -249,10 +252,13 @@ final class ServerPlatform implements Platform {
 
       @Override
       public void onDisconnected(int nodeId) {
-        engine.onPeerDisconnected(nodeId); }
+        engine.onPeerDisconnected(nodeId);
+      }
 
- @Override
- public boolean isFenced() { return engine.getNode().isFenced(); }
+      @Override
+      public boolean isFenced() {
+        return engine.getNode().isFenced();
+      }
     };
   }
 }

@@ -161,8 +161,8 @@ final class ShardBarrier {
   }
 
   /**
-   * Fills {@link #reports}, and returns their number. Returns 0 if they are too few, or if an
-   * operator's override has put one of them in another history.
+   * Fills {@link #reports}, and returns their number. Returns 0 if they are too few, or if a
+   * rebuild has put one of them in another history.
    */
   private int collectReports(long minRound) {
     int reportCount = 0;

@@ -103,14 +103,13 @@ public final class RepairSource implements ReplicaListener {
   }
 
   /**
-   * The term decides, because an override also commits entries that have terms of the previous
-   * epoch.
+   * The term decides, because a rebuild also commits entries that have terms of the previous epoch.
    */
   private static int getEpoch(Replica replica) {
     return HistoryEpochs.getEpoch(replica.getTerm());
   }
 
-  /** Committed entries from before and after an operator's override may conflict. */
+  /** Committed entries from before and after a rebuild may conflict. */
   private static void checkEpoch(Replica replica, WireReader request) {
     if (request.readVarint() != getEpoch(replica)) {
       throw new RaftGraphException(ErrorCode.UNAVAILABLE, "the replica has another history");

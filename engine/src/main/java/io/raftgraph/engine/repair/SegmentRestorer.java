@@ -435,7 +435,7 @@ final class SegmentRestorer implements ReplicaListener {
   private void queryPeers(Replica replica, long index, Consumer<List<Manifest>> onResult) {
     Receiver receiver = Receiver.of(replica);
     List<Integer> peers = receiver.selectPeers(replica.getRaft().configuration().members());
-    // Learners need not answer. An override turns dead voters into learners, whose removal waits
+    // Learners need not answer. A rebuild turns dead voters into learners, whose removal waits
     // for the backfill.
     // To a replica that is cut off, all nodes look dead.
     boolean isConnected = replica.isCaughtUp(MAX_CAUGHT_UP_LAG_MS);

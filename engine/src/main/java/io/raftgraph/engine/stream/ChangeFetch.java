@@ -52,7 +52,7 @@ final class ChangeFetch implements HistoryReader.Read {
       return;
     }
     try {
-      // An override may have run while this fetch waited.
+      // A rebuild may have run while this fetch waited.
       StreamErrors.checkHistory(replica, request.position());
       WireWriter output = service.clearOutput();
       if (request.position().index() > replica.getAppliedIndex()

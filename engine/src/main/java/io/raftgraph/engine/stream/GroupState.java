@@ -79,7 +79,7 @@ final class GroupState {
 
   /**
    * Raises the generation and the owners' epochs into {@code historyEpoch} of the metadata group,
-   * like terms. The shards may hold any epoch of a history that an override has replaced.
+   * like terms. The shards may hold any epoch of a history that a rebuild has replaced.
    */
   GroupState advanceToEpoch(int historyEpoch) {
     long firstGeneration = HistoryEpochs.getFirstTerm(historyEpoch);

@@ -102,7 +102,7 @@ final class SnapshotFetch implements HistoryReader.Read {
     ResumeToken snapshotPosition = request.position().withSnapshotCursor(null);
     SnapshotView view = views.getViews(replica).get(snapshotPosition.index());
     if (view != null) {
-      // A view that survived an override has the former history id, but the same entries.
+      // A view that survived a rebuild has the former history id, but the same entries.
       if (view.getPosition().term() != snapshotPosition.term()
           || view.getPosition().sequence() != snapshotPosition.sequence()) {
         caller.fail(SnapshotCursor.createInvalidError().getDetail());

@@ -133,7 +133,7 @@ public final class ServerSettings {
           "How long a node honors tokens without confirming that none was revoked.");
 
   /**
-   * Lets a cluster without a majority be diagnosed and overridden. It is off because a node that is
+   * Lets a cluster without a majority be diagnosed and recovered. It is off because a node that is
    * cut off then also accepts revoked tokens for those calls. See
    * journal/bugs/isolated-node-accepts-revoked-token.md.
    */

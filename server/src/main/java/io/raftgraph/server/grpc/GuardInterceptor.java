@@ -1,6 +1,4 @@
 package io.raftgraph.server.grpc;
-import io.raftgraph.server.api.ApiContext;
-
 
 import io.grpc.ForwardingServerCallListener;
 import io.grpc.Metadata;
@@ -8,15 +6,14 @@ import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.health.v1.HealthGrpc;
-import io.raftgraph.protocol.ClusterIdHeader;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.AccessRole;
+import io.raftgraph.server.api.ApiContext;
 import io.raftgraph.server.api.ApiMethod;
 import io.raftgraph.server.api.ApiMethods;
 import io.raftgraph.server.security.Authenticator;
 import io.raftgraph.server.security.Principal;
 import java.util.Map;
-import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 
 /** Authorizes every call except health checks, and gives its handler a {@link GuardedCall}. */
@@ -35,7 +32,10 @@ final class GuardInterceptor implements ServerInterceptor {
               Collectors.toMap(
                   method -> method.grpcMethod().getFullMethodName(), method -> method));
 
-  GuardInterceptor(ApiContext api) { this.api = api; this.authenticator = api.authenticator(); }
+  GuardInterceptor(ApiContext api) {
+    this.api = api;
+    this.authenticator = api.authenticator();
+  }
 
   @Override
   public <Q, R> ServerCall.Listener<Q> interceptCall(

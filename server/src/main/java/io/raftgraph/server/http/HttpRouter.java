@@ -15,7 +15,6 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
-import io.raftgraph.protocol.ClusterIdHeader;
 import io.raftgraph.protocol.DeadlineHeader;
 import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.v1.AccessRole;

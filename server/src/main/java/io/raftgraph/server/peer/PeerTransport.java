@@ -26,8 +26,13 @@ public final class PeerTransport {
 
     void onDisconnected(int nodeId);
 
- /** Returns whether the cluster has continued without this node, so that no empty node may get its map. */
- default boolean isFenced() { return false; }
+    /**
+     * Returns whether the cluster has continued without this node, so that no empty node may get
+     * its map.
+     */
+    default boolean isFenced() {
+      return false;
+    }
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(PeerTransport.class);
@@ -138,7 +143,9 @@ public final class PeerTransport {
   private synchronized void acceptConnection(Channel channel, PeerHello hello) {
     if (!hello.clusterName().equals(sockets.getConfig().getClusterName())) {
       refuseConnection(channel, "it has a different cluster.name");
-    } else if (hello.purpose() == PeerHello.Purpose.DISCOVERY && listener.isFenced()) { refuseConnection(channel, "this node is fenced, so its cluster map is outdated"); } else if (hello.purpose() == PeerHello.Purpose.DISCOVERY) {
+    } else if (hello.purpose() == PeerHello.Purpose.DISCOVERY && listener.isFenced()) {
+      refuseConnection(channel, "this node is fenced, so its cluster map is outdated");
+    } else if (hello.purpose() == PeerHello.Purpose.DISCOVERY) {
       FrameCodec.writeFrame(channel, sockets.encodeDiscoveryReply(clusterMap, hello));
     } else if (hello.clusterId() != clusterMap.getClusterId()) {
       refuseConnection(channel, "its data directory belongs to another cluster of the same name");

@@ -117,7 +117,7 @@ final class GroupChecker {
 
   /** Checks that a new snapshot's tokens follow all that its owner has received before. */
   void checkNewRun(int shard, Position start, long highestRun) {
-    require(start.run() > highestRun || hasOverride(shard), shard, "repeated the run of " + start);
+    require(start.run() > highestRun || hasRebuild(shard), shard, "repeated the run of " + start);
   }
 
   @Nullable Position getConfirmedPosition(int shard) {
@@ -131,7 +131,7 @@ final class GroupChecker {
     boolean isFenced = epoch < positions.claimedEpoch;
     return () -> {
       require(
-          !isFenced || hasOverride(shard), shard, "accepted a token of the fenced epoch " + epoch);
+          !isFenced || hasRebuild(shard), shard, "accepted a token of the fenced epoch " + epoch);
       if (positions.confirmedPosition == null || positions.confirmedPosition.isBefore(position)) {
         positions.confirmedPosition = position;
       }
@@ -144,7 +144,7 @@ final class GroupChecker {
    */
   void checkStart(int shard, Position start, @Nullable Position confirmedPosition) {
     ShardPositions positions = shards.get(shard);
-    if (hasOverride(shard)) {
+    if (hasRebuild(shard)) {
       return;
     }
     if (positions.validStarts.isEmpty()) {
@@ -174,7 +174,7 @@ final class GroupChecker {
   void checkExpiry(int shard, @Nullable Position position) {
     ShardPositions positions = shards.get(shard);
     // After a restart, an unconfirmed acknowledgement can replace or release any position.
-    if (hasOverride(shard) || positions.hasRestarted) {
+    if (hasRebuild(shard) || positions.hasRestarted) {
       return;
     }
     long sequence =
@@ -194,11 +194,11 @@ final class GroupChecker {
    * claim. Its token would cover changes that no member receives.
    */
   void checkOtherFilter(int shard, StreamBatch batch) {
-    require(batch.hasError() || hasOverride(shard), shard, "served another filter");
+    require(batch.hasError() || hasRebuild(shard), shard, "served another filter");
   }
 
-  /** An override of the shard or of the metadata group may lose positions and epochs. */
-  boolean hasOverride(int shard) {
+  /** A rebuild of the shard or of the metadata group may lose positions and epochs. */
+  boolean hasRebuild(int shard) {
     return observer.isRebuilt(shard) || observer.isRebuilt(shards.size());
   }
 

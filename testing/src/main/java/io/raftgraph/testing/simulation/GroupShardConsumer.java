@@ -175,7 +175,7 @@ final class GroupShardConsumer {
     } else if (code == ErrorCode.FENCED || Errors.isTransient(code)) {
       lastBatch = code == ErrorCode.FENCED ? null : lastBatch;
       reconnect();
-    } else if (checker.hasOverride(shard)) {
+    } else if (checker.hasRebuild(shard)) {
       group.abandonGroup();
     } else {
       throw new PromiseViolation("P4", "shard", shard, "of group", checker.name, "got", error);

@@ -1,21 +1,21 @@
 package io.raftgraph.testing.process;
-import io.raftgraph.protocol.v1.Consistency;
-import java.time.Duration;
-import io.raftgraph.client.Elements;
-import io.raftgraph.protocol.v1.GetRequest;
-import java.util.List;
-import java.util.Map;
-import io.raftgraph.client.Mutations;
-import java.nio.file.Path;
-import io.raftgraph.client.RaftGraphClient;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import io.raftgraph.protocol.v1.VertexId;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
-
 import static org.awaitility.Awaitility.await;
+
+import io.raftgraph.client.Elements;
+import io.raftgraph.client.Mutations;
+import io.raftgraph.client.RaftGraphClient;
+import io.raftgraph.protocol.v1.Consistency;
+import io.raftgraph.protocol.v1.GetRequest;
+import io.raftgraph.protocol.v1.VertexId;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Recovers real processes from a lost majority while a client stays connected. */
 class ForceLeaderIT {
@@ -36,8 +36,24 @@ class ForceLeaderIT {
 
       cluster.getLauncher().launchNodes(List.of(1, 2));
       for (int nodeId : List.of(1, 2)) {
-        await().atMost(TestCluster.TIMEOUT).ignoreExceptions().until(() -> cluster.sendPost(nodeId, "/v1/get_routing", "{}").body().contains("continued the cluster without"));
-        assertThat(cluster.sendPost(nodeId, "/v1/get", "{\"vertex\":{\"label\":\"account\",\"key\":\"a\"},\"consistency\":\"FOLLOWER\",\"timeout_ms\":500}").body()).contains("error").doesNotContain("before");
+        await()
+            .atMost(TestCluster.TIMEOUT)
+            .ignoreExceptions()
+            .until(
+                () ->
+                    cluster
+                        .sendPost(nodeId, "/v1/get_routing", "{}")
+                        .body()
+                        .contains("continued the cluster without"));
+        assertThat(
+                cluster
+                    .sendPost(
+                        nodeId,
+                        "/v1/get",
+                        "{\"vertex\":{\"label\":\"account\",\"key\":\"a\"},\"consistency\":\"FOLLOWER\",\"timeout_ms\":500}")
+                    .body())
+            .contains("error")
+            .doesNotContain("before");
       }
       // Node 2 is still a seed of the emptied node 1.
       for (int nodeId : List.of(1, 2)) {
@@ -49,8 +65,10 @@ class ForceLeaderIT {
 
       cluster.runCommand("verify").requireSuccess();
       GetRequest.Builder followerRead = READ.toBuilder().setConsistency(Consistency.FOLLOWER);
-      assertThat(client.get(followerRead.setBookmark(bookmark).build()).toString()).contains("after");
-      assertThatThrownBy(() -> client.get(followerRead.setBookmark(earlierBookmark).build())).hasMessageContaining("force-leader");
+      assertThat(client.get(followerRead.setBookmark(bookmark).build()).toString())
+          .contains("after");
+      assertThatThrownBy(() -> client.get(followerRead.setBookmark(earlierBookmark).build()))
+          .hasMessageContaining("force-leader");
     }
   }
 
@@ -61,23 +79,37 @@ class ForceLeaderIT {
       putBalance(client, "before");
       cluster.runCommand("verify").requireSuccess();
       cluster.getNetwork().isolate(3);
- // The command line would prefer a node that reaches a majority.
- assertThat(cluster.sendPost(3, "/v1/force_leader", "{\"accept_data_loss\":true}").body()).contains("lost_groups");
+      // The command line would prefer a node that reaches a majority.
+      assertThat(cluster.sendPost(3, "/v1/force_leader", "{\"accept_data_loss\":true}").body())
+          .contains("lost_groups");
 
       // Reads of many shards reach every node, and a node's responses reveal its routing version.
-      await().atMost(TestCluster.TIMEOUT).pollInterval(Duration.ofMillis(10)).until(() -> {
-        client.get(READ.toBuilder().setConsistency(Consistency.FOLLOWER).setVertex(Elements.createVertexId("account", "k" + System.nanoTime())).build());
-        return client.getTopology().routing().getClusterMap().getRecoveryPlansCount() == 1;
-      });
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .pollInterval(Duration.ofMillis(10))
+          .until(
+              () -> {
+                client.get(
+                    READ.toBuilder()
+                        .setConsistency(Consistency.FOLLOWER)
+                        .setVertex(Elements.createVertexId("account", "k" + System.nanoTime()))
+                        .build());
+                return client.getTopology().routing().getClusterMap().getRecoveryPlansCount() == 1;
+              });
       putBalance(client, "after");
       cluster.killNodes(3);
 
-      assertThat(cluster.sendPost(1, "/v1/get", "{\"vertex\":{\"label\":\"account\",\"key\":\"a\"}}").body()).contains("before");
-      assertThatThrownBy(() -> client.get(READ.toBuilder().setTimeoutMs(3000).build())).hasMessageStartingWith("UNAVAILABLE");
+      assertThat(
+              cluster
+                  .sendPost(1, "/v1/get", "{\"vertex\":{\"label\":\"account\",\"key\":\"a\"}}")
+                  .body())
+          .contains("before");
+      assertThatThrownBy(() -> client.get(READ.toBuilder().setTimeoutMs(3000).build()))
+          .hasMessageStartingWith("UNAVAILABLE");
     }
   }
 
-  private static String putBalance(RaftGraphClient client, String balance) { return client.write(Mutations.putVertex(ACCOUNT, Map.of("balance", balance))).getBookmark(); }
-
-
+  private static String putBalance(RaftGraphClient client, String balance) {
+    return client.write(Mutations.putVertex(ACCOUNT, Map.of("balance", balance))).getBookmark();
+  }
 }
