@@ -93,8 +93,7 @@ def test_recovery_plan_ends_open_streams_and_new_calls_to_a_fenced_node(cluster)
             cluster_map = copy.deepcopy(dispatcher.router.table.cluster_map)
             cluster_map.recovery_plans.add(id=7, members=[99])
             dispatcher.channels.follow_plan(cluster_map)
-            while not all(stream.is_closed for stream in streams):
-                await asyncio.sleep(0.01)
+            await asyncio.gather(*(stream._failure for stream in streams))
             with pytest.raises(RaftGraphError, match="UNAVAILABLE"):
                 await client.get(**request, timeout_ms=500)
 
