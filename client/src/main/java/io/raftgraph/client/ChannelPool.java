@@ -82,12 +82,13 @@ final class ChannelPool {
   synchronized boolean followPlan(ClusterMap map) {
     List<RecoveryPlan> plans = map.getRecoveryPlansList();
     PlanIdHeader.checkPlan(planId, plans);
-    if (plans.isEmpty() || PlanIdHeader.formatValue(plans.getLast()).equals(planId)) {
+    RecoveryPlan plan = plans.isEmpty() ? null : plans.get(plans.size() - 1);
+    if (plan == null || PlanIdHeader.formatValue(plan).equals(planId)) {
       return false;
     }
-    planId = PlanIdHeader.formatValue(plans.getLast());
+    planId = PlanIdHeader.formatValue(plan);
     for (NodeInfo node : map.getNodesList()) {
-      if (!plans.getLast().getMembersList().contains(node.getId())) {
+      if (!plan.getMembersList().contains(node.getId())) {
         Optional.ofNullable(channels.remove(node.getGrpcAddress()))
             .ifPresent(ManagedChannel::shutdownNow);
       }

@@ -286,6 +286,11 @@ public final class RaftNode {
     return state.isRecovering();
   }
 
+  /** Returns whether the replica started empty and has not yet been current. */
+  public boolean isJoining() {
+    return state.isJoining();
+  }
+
   public boolean isHardStateDurable() {
     return state.isHardStateDurable();
   }

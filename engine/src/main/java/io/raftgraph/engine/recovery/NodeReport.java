@@ -28,6 +28,7 @@ record NodeReport(
    *
    * @param log the replica as the survivor of its group
    * @param canVote whether it can vote without waiting for other replicas or for a rebuild
+   * @param isJoining whether it started empty and has not yet been current
    * @param leaderId the live leader that it knows, or {@link Configuration#NO_NODE}
    */
   record ReplicaReport(
@@ -35,6 +36,7 @@ record NodeReport(
       Configuration configuration,
       boolean canVote,
       boolean isBeingRebuilt,
+      boolean isJoining,
       int leaderId) {
     int getNodeId() {
       return log.getSurvivor();
@@ -58,6 +60,7 @@ record NodeReport(
               Configuration.decode(input.readBytes()),
               input.readBoolean(),
               input.readBoolean(),
+              input.readBoolean(),
               input.readInt()));
     }
     return report;
@@ -71,6 +74,7 @@ record NodeReport(
       output
           .writeBoolean(replica.canVote)
           .writeBoolean(replica.isBeingRebuilt)
+          .writeBoolean(replica.isJoining)
           .writeInt(replica.leaderId);
     }
   }

@@ -152,6 +152,7 @@ final class PlanExecutor implements ReplicaListener, Topology.Listener {
         raft.configuration(),
         canVote,
         rebuilds.isRunning(replica.getShard(), epoch),
+        raft.isJoining(),
         raft.leaderId());
   }
 

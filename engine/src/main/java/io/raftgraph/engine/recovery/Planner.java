@@ -95,8 +95,7 @@ final class Planner {
             .setTimeMs(Math.max(wallTimeMs, predecessor.getTimeMs() + 1))
             .addAllMembers(reportsByNode.keySet())
             .setOperatorName(operatorName)
-            // A revocation is acknowledged once a majority of all nodes has cached it.
-            .setRevokesTokens(isMetadataLost() && 2 * reportsByNode.size() < map.getNodesCount());
+            .setRevokesTokens(isMetadataLost() && mayHaveMissedRevocation());
     for (int shard : lostShards) {
       plan.addLostGroups(
           findBestReplica(getReplicas(shard))
@@ -167,6 +166,19 @@ final class Planner {
         .setShard(shard)
         .setSurvivor(members.get(shard % members.size()))
         .build();
+  }
+
+  /**
+   * A revocation is acknowledged once a majority of all nodes has cached it. An emptied node may
+   * have been one of them.
+   */
+  private boolean mayHaveMissedRevocation() {
+    long cacheCount =
+        reportsByNode.values().stream()
+            .filter(
+                report -> report.replicas().stream().noneMatch(NodeReport.ReplicaReport::isJoining))
+            .count();
+    return 2 * cacheCount < map.getNodesCount();
   }
 
   private boolean isMetadataLost() {

@@ -235,6 +235,30 @@ class RevocationIT {
   }
 
   @Test
+  void forceLeaderOnAMinorityRevokesAllOtherTokensIncludingTheRootToken() {
+    try (TestCluster cluster = startCluster(3)) {
+      String operatorToken = createToken(cluster, "operator", AccessRole.ROLE_ADMIN);
+      String readerToken = createToken(cluster, AccessRole.ROLE_READ);
+      awaitAnswer(cluster, 1, "get", readerToken, "INVALID_ARGUMENT");
+      cluster.killNodes(1, 2, 3);
+      cluster
+          .getLauncher()
+          .updateSettings(1, Map.of("security.allow_unconfirmed_recovery", "true"));
+      cluster.getLauncher().launchNodes(List.of(1));
+      awaitAnswer(cluster, 1, "get_routing", operatorToken, "cluster_map");
+
+      assertThat(
+              callMethod(cluster, 1, "force_leader", "{\"accept_data_loss\":true}", operatorToken))
+          .contains("\"revokes_tokens\":true");
+
+      awaitAnswer(cluster, 1, "get", operatorToken, "INVALID_ARGUMENT");
+      for (String token : List.of(readerToken, ROOT_TOKEN)) {
+        assertThat(callMethod(cluster, 1, "get", "{}", token)).contains("UNAUTHENTICATED");
+      }
+    }
+  }
+
+  @Test
   void nodeThatMissedARevocationRefusesStatusCalls() {
     try (TestCluster cluster = startCluster(3)) {
       awaitAnswer(cluster, 3, "get", ROOT_TOKEN, "INVALID_ARGUMENT");

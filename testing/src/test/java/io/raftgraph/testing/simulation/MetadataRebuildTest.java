@@ -21,6 +21,8 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rebuilds the metadata group on node 3, which has missed changes. */
 class MetadataRebuildTest {
@@ -94,14 +96,19 @@ class MetadataRebuildTest {
     assertThat(readCache(3, "group-start/missed")).isEqualTo(startTokens);
   }
 
-  @Test
-  void revocationThatOnlyLostNodesKnewStaysInEffect() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void revocationThatOnlyLostNodesKnewStaysInEffect(boolean hasEmptiedMember) {
     // The principal of the simulated requests has an empty name.
     storeCredential("", false);
     storeCredential("revoked", false);
     stopSurvivor();
     storeCredential("revoked", true);
-    rebuildOnSurvivor();
+    loseMajority();
+    if (hasEmptiedMember) {
+      wipeNodes(1);
+    }
+    shard.forceLeader(survivor);
     shard.scheduler.runFor(2 * SECOND_NS);
 
     assertThat(isRevoked(3, "revoked")).isTrue();
@@ -127,11 +134,15 @@ class MetadataRebuildTest {
   }
 
   private void rebuildOnSurvivor() {
+    loseMajority();
+    shard.forceLeader(survivor);
+  }
+
+  private void loseMajority() {
     shard.scheduler.runFor(SECOND_NS);
     shard.stopNode(cluster.getMachine(1));
     shard.stopNode(cluster.getMachine(2));
     shard.startNode(survivor);
-    shard.forceLeader(survivor);
   }
 
   private void wipeNodes(int... nodeIds) {

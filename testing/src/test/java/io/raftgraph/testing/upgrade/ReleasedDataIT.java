@@ -120,6 +120,13 @@ class ReleasedDataIT {
                 .isGreaterThan(edge.get("version").asLong());
           }
           runCommand("verify");
+
+          cluster.killNodes(List.of(2, 3));
+          runCommand("admin", "force-leader", "--accept-data-loss");
+          for (JsonNode edge : override.requiredAt("/read/response/edges")) {
+            assertThat(incrementAmount(edge).get("version").asLong())
+                .isGreaterThan(edge.get("version").asLong());
+          }
         });
   }
 
