@@ -121,7 +121,7 @@ class ReleasedDataIT {
           }
           runCommand("verify");
 
-          cluster.killNodes(List.of(2, 3));
+          cluster.killNodes(List.of(1, 2));
           runCommand("admin", "force-leader", "--accept-data-loss");
           for (JsonNode edge : override.requiredAt("/read/response/edges")) {
             assertThat(incrementAmount(edge).get("version").asLong())
@@ -174,7 +174,7 @@ class ReleasedDataIT {
   private CommandResult runCommand(String... arguments) {
     List<String> allArguments = new ArrayList<>(List.of(arguments));
     allArguments.add("--token-file=" + directory.resolve("root.token"));
-    allArguments.add("--address=" + cluster.getGrpcAddresses().getFirst());
+    allArguments.add("--address=" + String.join(",", cluster.getGrpcAddresses()));
     return CommandResult.run(allArguments.toArray(String[]::new)).requireSuccess();
   }
 
