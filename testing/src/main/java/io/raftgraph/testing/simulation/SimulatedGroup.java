@@ -268,7 +268,7 @@ final class SimulatedGroup {
       if (isBlocked) {
         cluster.coverage.increment("group.blocked_heartbeat");
         group.blockedMembers.recordBlockedHeartbeat(assignments, sendNs, scheduler.getNowNs());
-      } else if (blockEndNs == 0 && !group.hasOverride(0)) {
+      } else if (blockEndNs == 0 && !group.hasRebuild(0)) {
         group.blockedMembers.checkWorkingHeartbeat(assignments, sendNs, scheduler.getNowNs());
       }
     }
