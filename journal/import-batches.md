@@ -13,7 +13,7 @@ label has neither edges nor a batch, or if it repeats the label's first import. 
 | Which stored edges count as an earlier import? | Any edge of the label. The server reuses the scan that guards a new TTL, which ends at the first edge | Only keys that look derived: that reads every edge of the label, and guesses again |
 | Do backups and exports carry the records? | No. A label with edges and no record refuses, so a lost record costs one `--batch default` and never a row. The same holds after an upgrade or a lost metadata group | Two more formats and a rule to merge records, to save one option |
 | What is recorded? | Per label: the fingerprint of the first import, and the 10 newest names for the error message | One value per batch: hourly batches would grow the metadata that every node caches, and no decision needs them |
-| What is "the same files"? | The rows in any order, and the file names | Rows alone: `morning.csv` and `evening.csv` with the same single fare would merge |
+| What is "the same files"? | The rows in any order, and the absolute paths | Rows alone, or with file names: `monday/fares.csv` and `tuesday/fares.csv` with the same single fare would merge |
 | What is the first batch called? | `default`, and `legacy` for the keys of 0.2.0 and 0.3.0. An empty name is refused | The empty name: `--batch "$UNSET"` would merge silently, and new JSON data would inherit keys that ignore `""` and the spelling of decimals |
 
 `default` and `legacy` have the same keys for CSV, so confusing them does no harm there. A progress file of an earlier release resumes in `legacy`.

@@ -73,12 +73,12 @@ final class DerivedKeys implements AutoCloseable {
   }
 
   /** Returns the summand of a row in the fingerprint of its label. */
-  static long hashFileRow(long fileNameHash, long rowHash) {
-    return HASHER.hashLongLongToLong(fileNameHash, rowHash);
+  static long hashFileRow(long pathHash, long rowHash) {
+    return HASHER.hashLongLongToLong(pathHash, rowHash);
   }
 
-  static long hashFileName(InputFile file) {
-    return HASHER.hashCharsToLong(String.valueOf(file.path().getFileName()));
+  static long hashPath(InputFile file) {
+    return HASHER.hashCharsToLong(file.path().toAbsolutePath().normalize().toString());
   }
 
   /** Counts the next row of the import. */
@@ -93,7 +93,7 @@ final class DerivedKeys implements AutoCloseable {
     fingerprintsByLabel.merge(label, sum, Long::sum);
   }
 
-  /** A fingerprint covers the label's rows and the names of their files, in any order. */
+  /** A fingerprint covers the label's rows and the paths of their files, in any order. */
   SortedMap<String, Long> getFingerprintsByLabel() {
     return Collections.unmodifiableSortedMap(fingerprintsByLabel);
   }

@@ -226,7 +226,7 @@ final class TableAnalysis {
   /** Returns a task that counts {@code rows} without retaining them. */
   private Runnable hashRows(TableLayout.EdgeMapping edges, List<Row> rows, long firstRowIndex) {
     long[] groups = new long[rows.size()];
-    long fileNameHash = DerivedKeys.hashFileName(file);
+    long pathHash = DerivedKeys.hashPath(file);
     Map<String, Long> fingerprintsByLabel = new HashMap<>();
     for (int index = 0; index < groups.length; index++) {
       Row row = rows.get(index);
@@ -234,7 +234,7 @@ final class TableAnalysis {
         long rowHash = rowHasher.applyAsLong(row);
         String label = edges.label().apply(row);
         groups[index] = DerivedKeys.getGroup(rowHash, label);
-        fingerprintsByLabel.merge(label, DerivedKeys.hashFileRow(fileNameHash, rowHash), Long::sum);
+        fingerprintsByLabel.merge(label, DerivedKeys.hashFileRow(pathHash, rowHash), Long::sum);
       }
     }
     return () -> {

@@ -60,6 +60,14 @@ class BatchImportIT {
   }
 
   @Test
+  void fileWithTheSameNameAndRowsInAnotherDirectoryIsNoRepeat() throws IOException {
+    Files.createDirectory(directory.resolve("tuesday"));
+    importEdges("fared", "a.csv", MORNING).requireSuccess();
+
+    assertRefused(importEdges("fared", "tuesday/a.csv", MORNING), "already has other imports");
+  }
+
+  @Test
   void overlappingFilesOfOneBatchStoreEqualRowsOnce() {
     importEdges("sent", "a.csv", MORNING).requireSuccess();
 
