@@ -138,6 +138,31 @@ class ConsumerTimeoutIT {
     }
   }
 
+  @Test
+  void memberWhoseFlushIsBlockedLosesItsShards() {
+    CompletableFuture<Boolean> flushed = new CompletableFuture<>();
+    RecordingHandler blockedHandler =
+        new RecordingHandler() {
+          @Override
+          public CompletableFuture<Boolean> flushOutput() {
+            return flushed;
+          }
+        };
+    RecordingHandler healthyHandler = new RecordingHandler();
+    try (RaftGraphClient client = connectClient();
+        ChangeConsumer blocked =
+            createConsumer(client, "flush").setGroup("flush").start(blockedHandler)) {
+      blocked.getStarted().join();
+      List<String> keys = writeOverHttp("flush");
+      try (ChangeConsumer _ =
+          createConsumer(client, "flush").setGroup("flush").start(healthyHandler)) {
+        waitUntilAsserted(() -> assertThat(healthyHandler.getVertexKeys()).hasSameElementsAs(keys));
+      } finally {
+        flushed.complete(true);
+      }
+    }
+  }
+
   private static RaftGraphClient connectClient() {
     return RaftGraphClient.connect(cluster.getClient().getTopology().getAddress(1));
   }
