@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.raftgraph.engine.metadata.GroupKeys;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.MessageType;
+import io.raftgraph.engine.runtime.RecoveryPlans;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.shard.Waiter;
@@ -239,6 +240,7 @@ final class GroupCoordinator {
           "the cluster has " + MAX_GROUP_COUNT + " groups; delete an unused one");
     }
     return new GroupState(loop.getTopology().getShardCount(), start, getDeletedGeneration(replica))
+        .setCreatedPlanEpoch(RecoveryPlans.getPlan(loop.getTopology().getClusterMap()).getEpoch())
         .advanceToEpoch(HistoryEpochs.getEpoch(replica.getTerm()));
   }
 

@@ -1,6 +1,8 @@
 package io.raftgraph.engine.stream;
 
+import io.raftgraph.engine.runtime.RecoveryPlans;
 import io.raftgraph.protocol.ResumeToken;
+import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.protocol.v1.SubscribeRequest;
 import io.raftgraph.protocol.wire.MalformedDataException;
 import io.raftgraph.protocol.wire.WireReader;
@@ -18,8 +20,15 @@ import java.util.List;
 record GroupDefinition(GroupState state, List<ResumeToken> startTokens) {
   private static final int TOKENS_FORMAT_VERSION = 1;
 
-  /** Returns the position of {@code shard} until the shard stores one. */
-  SubscribeRequest getStart(int shard) {
+  /**
+   * Returns the position of {@code shard} until the shard stores one. A rebuild after the group's
+   * creation may have lost the position together with delivered changes, so the result is then a
+   * token of the former history, which is refused.
+   */
+  SubscribeRequest getStart(ClusterMap map, int shard) {
+    if (RecoveryPlans.getLastPlanOf(map, shard).getEpoch() > state.getCreatedPlanEpoch()) {
+      return GroupPosition.createStart(new ResumeToken(map.getHistoryId(), shard, 0, 0, 0));
+    }
     return startTokens.isEmpty()
         ? state.getStart()
         : GroupPosition.createStart(startTokens.get(shard));

@@ -25,7 +25,7 @@ record GroupPositionCalls(
         GroupPositions.Command.CLAIM,
         definition.state().getCreatedGeneration(),
         requireNonNullElse(definition.state().getFilter(), GroupFilter.ALL).computeDigest(),
-        definition.getStart(shard),
+        definition.getStart(loop.getTopology().getClusterMap(), shard),
         onDone);
   }
 
@@ -38,7 +38,9 @@ record GroupPositionCalls(
         SubscribeRequest.getDefaultInstance(),
         stored ->
             onDone.accept(
-                StreamErrors.countStartFields(stored) > 0 ? stored : definition.getStart(shard)));
+                StreamErrors.countStartFields(stored) > 0
+                    ? stored
+                    : definition.getStart(loop.getTopology().getClusterMap(), shard)));
   }
 
   /** Runs {@code command} with {@code token}, and passes the resulting token to {@code onDone}. */

@@ -40,6 +40,9 @@ final class GroupState {
   /** Below every epoch of this group, and at least every epoch of a deleted group of its name. */
   private long createdGeneration;
 
+  /** The epoch of the last recovery plan before the group's creation, or 0. */
+  private int createdPlanEpoch;
+
   private long generation;
 
   /** Null until a join or a subscription states one. No token has advanced until then. */
@@ -53,6 +56,15 @@ final class GroupState {
     this.epochs = new long[shardCount];
     this.revokedGenerations = new long[shardCount];
     Arrays.fill(owners, NO_OWNER);
+  }
+
+  int getCreatedPlanEpoch() {
+    return createdPlanEpoch;
+  }
+
+  GroupState setCreatedPlanEpoch(int planEpoch) {
+    createdPlanEpoch = planEpoch;
+    return this;
   }
 
   /** Returns the start position of a shard that has no token. */
@@ -210,7 +222,7 @@ final class GroupState {
     if (filter != null) {
       filter.writeTo(output);
     }
-    return output.toByteArray();
+    return output.writeVarint(createdPlanEpoch).toByteArray();
   }
 
   static GroupState decode(byte[] encoded) {
@@ -239,6 +251,7 @@ final class GroupState {
     } else if (input.readBoolean()) {
       state.filter = GroupFilter.readFrom(input);
     }
+    state.createdPlanEpoch = version < 3 ? 0 : input.readVarint32();
     return state;
   }
 }
