@@ -15,10 +15,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -40,10 +38,6 @@ final class DeletionQueue implements SystemValueListener {
   private final Replica leader;
   private final ShardState state;
   private final Mirrors mirrors;
-  private final ErasureBounds erasureBounds;
-
-  /** The keys of all deletions: queued, running or suspended. */
-  private final Set<String> knownKeys = new HashSet<>();
 
   private final ArrayDeque<String> queuedKeys = new ArrayDeque<>();
   private final Map<String, List<Wait>> waitsByKeyPrefix = new TreeMap<>();
@@ -59,9 +53,8 @@ final class DeletionQueue implements SystemValueListener {
     this.mirrors = mirrors;
     this.leader = leader;
     this.state = leader.getState();
-    this.erasureBounds = new ErasureBounds(leader, mirrors);
     state.addSystemValueListener(this);
-    state.listSystemValues(Deletion.KEY_PREFIX).forEach(this::updateDeletion);
+    state.listSystemValues(Deletion.KEY_PREFIX).keySet().forEach(this::enqueueKey);
   }
 
   void awaitCompletion(String keyPrefix, long deadlineNs, Waiter waiter) {
@@ -80,10 +73,8 @@ final class DeletionQueue implements SystemValueListener {
       return;
     }
     if (value != null) {
-      updateDeletion(key, value);
+      enqueueKey(key);
     } else {
-      knownKeys.remove(key);
-      erasureBounds.updateDeletion(key, null);
       // The replica's applied index, which bookmarks use, includes this entry only afterwards.
       leader
           .getLoop()
@@ -179,13 +170,6 @@ final class DeletionQueue implements SystemValueListener {
     if (waits != null && !state.hasSystemValues(keyPrefix)) {
       waitsByKeyPrefix.remove(keyPrefix);
       waits.forEach(wait -> wait.waiter.onReady());
-    }
-  }
-
-  private void updateDeletion(String key, SystemValue value) {
-    erasureBounds.updateDeletion(key, value);
-    if (knownKeys.add(key)) {
-      enqueueKey(key);
     }
   }
 

@@ -9,17 +9,13 @@ import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Waiter;
 import io.raftgraph.graph.state.Deletion;
-import io.raftgraph.graph.state.MirrorLink;
 import io.raftgraph.graph.state.SelectedEdgeCursor;
-import io.raftgraph.graph.state.SystemValue;
 import io.raftgraph.graph.store.EdgeCursor;
 import io.raftgraph.graph.store.EdgeDirection;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.v1.Change.Cause;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalInt;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -38,13 +34,9 @@ final class DeletionTask {
   private final Replica leader;
   private final EngineLoop loop;
   private final String key;
-  private final long valueVersion;
   private final Deletion deletion;
   private final SelectedEdgeCursor cursor;
   private final Mirrors mirrors;
-
-  /** The version received from each unflushed source shard when the scan began. */
-  private final Map<Integer, Long> unflushedVersions = new HashMap<>();
 
   /** The shards of the neighbors in the current step. */
   private final BitSet stepShards = new BitSet();
@@ -62,11 +54,7 @@ final class DeletionTask {
     this.leader = leader;
     this.loop = leader.getLoop();
     this.key = key;
-    valueVersion = getValue().version();
-    deletion = Deletion.decode(getValue().bytes());
-    deletion
-        .getUnflushedShards()
-        .forEach(shard -> unflushedVersions.put(shard, getReceivedVersion(shard)));
+    deletion = Deletion.decode(requireNonNull(leader.getState().getSystemValue(key)).bytes());
     cursor = new SelectedEdgeCursor(leader.getState().getGraph(), deletion.getSelector());
   }
 
@@ -77,9 +65,6 @@ final class DeletionTask {
     if (hasFailedCall) {
       queue.blockShards(stepShards);
       failAttempt();
-    } else if (getValue().version() != valueVersion || hasLateMirrors()) {
-      // The next attempt scans again, with the bound that ErasureBounds logs for the source shard.
-      failAttempt();
     } else if (isScanComplete && !skippedShards.isEmpty()) {
       queue.suspendTask(key, skippedShards.nextSetBit(0));
     } else if (isScanComplete) {
@@ -87,21 +72,6 @@ final class DeletionTask {
     } else if (!Deletions.createGuard(leader).runStep(this::deleteNextEdges)) {
       failAttempt();
     }
-  }
-
-  private SystemValue getValue() {
-    return requireNonNull(leader.getState().getSystemValue(key));
-  }
-
-  /** A late mirror may have changed an edge that the scan has passed or could not delete. */
-  private boolean hasLateMirrors() {
-    return unflushedVersions.entrySet().stream()
-        .anyMatch(entry -> entry.getValue() != getReceivedVersion(entry.getKey()));
-  }
-
-  private long getReceivedVersion(int sourceShard) {
-    MirrorLink link = leader.getState().findLink(sourceShard);
-    return link == null ? 0 : link.getReceivedVersion();
   }
 
   private void deleteNextEdges() {

@@ -103,7 +103,7 @@ final class PendingReply implements Waiter {
   }
 
   private void sendReply(BitSet peerShards) {
-    WireWriter reply = caller.reply();
+    WireWriter reply = caller.reply().writeBoolean(false);
     reply.writeBoolean(outcome.identity().submissionId() != identity.submissionId());
     reply.writeVarint(1L + peerShards.cardinality());
     reply

@@ -62,9 +62,10 @@ final class ShardPart extends ShardCall {
 
   @Override
   protected void onReply(WireReader reply) {
-    if (!reply.hasRemaining()) {
+    boolean mustWait = reply.readBoolean();
+    if (mustWait) {
       if (!operation.scheduleRetry(this)) {
-        onFailure(Rejection.DELETION_IN_PROGRESS.createError("shard " + shard));
+        onFailure(reply.readMessage(ErrorDetail.parser()));
       }
       return;
     }

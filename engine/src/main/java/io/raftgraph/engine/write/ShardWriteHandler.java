@@ -14,20 +14,27 @@ import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.shard.TaskGuard;
 import io.raftgraph.graph.mutation.MutationView;
+import io.raftgraph.graph.mutation.Rejection;
 import io.raftgraph.graph.outcome.RequestIdentity;
 import io.raftgraph.graph.outcome.RequestKey;
 import io.raftgraph.graph.outcome.RequestOutcome;
 import io.raftgraph.graph.state.MutationSummary;
+import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.storage.file.CorruptFileException;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Deduplicates and evaluates the parts of requests that reach the leaders of one loop. */
 final class ShardWriteHandler {
+  /** Ends before the coordinator resends the call, which would make a refusal ambiguous. */
+  private static final long ERASURE_FLUSH_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(750);
+
   private static final long EXPIRY_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
 
   /** Logged time that is further ahead of cluster time results from a clock error, and is reset. */
@@ -79,33 +86,39 @@ final class ShardWriteHandler {
   }
 
   void handleCall(Replica leader, Caller caller, WireReader request) {
-    handlePart(leader, caller, request, false);
+    handlePart(leader, caller, request, null);
   }
 
-  /** A deletion must see the in halves of all writes that other shards saved before it began. */
+  /**
+   * A deletion must see the in halves of all writes that other shards saved before it began. A
+   * shard that does not answer may hold an edge that this one has never heard of. Its write is then
+   * unacknowledged, which lets a plain delete count it as a later one, but not an erasure.
+   */
   private void handleAfterFlush(
-      Replica leader, Caller caller, WireReader request, long deadlineNs) {
+      Replica leader, Caller caller, WireReader request, long deadlineNs, boolean isErasure) {
+    long timeoutNs = isErasure ? ERASURE_FLUSH_TIMEOUT_NS : InboundFlush.TIMEOUT_NS;
     mirrors
         .getInboundFlush(leader)
         .awaitMirrors(
-            Math.min(InboundFlush.TIMEOUT_NS, (deadlineNs - loop.getNowNs()) / 2),
+            Math.min(timeoutNs, (deadlineNs - loop.getNowNs()) / 2),
             deadlineNs,
             unflushedShards ->
                 LeaderCalls.dispatchCall(
                     (_, _, copy) -> {
                       if (loop.getNowNs() - deadlineNs > 0) {
                         caller.redirect();
-                        return;
+                      } else {
+                        handlePart(leader, caller, copy, unflushedShards);
                       }
-                      leader.getEvaluator().setUnflushedShards(unflushedShards);
-                      handlePart(leader, caller, copy, true);
                     },
                     leader,
                     caller,
                     request));
   }
 
-  private void handlePart(Replica leader, Caller caller, WireReader request, boolean isFlushed) {
+  /** {@code unflushedShards} is null unless this follows {@link #handleAfterFlush}. */
+  private void handlePart(
+      Replica leader, Caller caller, WireReader request, @Nullable BitSet unflushedShards) {
     int requestOffset = request.position();
     if (!clock.isSynchronized()) {
       caller.redirect();
@@ -139,9 +152,18 @@ final class ShardWriteHandler {
       resetFutureTime(leader);
       window.checkAttemptTime(leader.getState(), attemptTime);
       admission.checkCapacity(leader, sender, summary);
-      if (summary.deletesInEdges() && !isFlushed) {
+      if (summary.deletesInEdges() && unflushedShards == null) {
         byte[] copy = Arrays.copyOfRange(request.array(), requestOffset, mutations.position());
-        handleAfterFlush(leader, caller, new WireReader(copy), deadlineNs);
+        handleAfterFlush(leader, caller, new WireReader(copy), deadlineNs, summary.erasesInEdges());
+        return;
+      }
+      if (unflushedShards != null && !unflushedShards.isEmpty() && summary.erasesInEdges()) {
+        requestRetry(
+            caller,
+            Errors.createDetail(
+                ErrorCode.UNAVAILABLE,
+                "an erasure of in edges needs every shard, and shards %s did not answer; retry later"
+                    .formatted(unflushedShards)));
         return;
       }
       if (!WriterFences.acceptEpoch(leader, writerId, writerEpoch)) {
@@ -154,12 +176,20 @@ final class ShardWriteHandler {
       outcome = evaluateRequest(leader, identity, request);
     }
     if (outcome == null) {
-      caller.reply();
+      requestRetry(
+          caller, Rejection.DELETION_IN_PROGRESS.createError("shard " + leader.getShard()));
       return;
     }
     leader.awaitCommit(
         new PendingReply(
             leader, sender, caller, identity, outcome, summary, deadlineNs, deletions));
+  }
+
+  /**
+   * The coordinator repeats the call, and reports {@code timeoutError} at the request's timeout.
+   */
+  private static void requestRetry(Caller caller, ErrorDetail timeoutError) {
+    caller.reply().writeBoolean(true).writeMessage(timeoutError);
   }
 
   /** Commits the refusal first, so that it also holds for an attempt whose claim was skipped. */

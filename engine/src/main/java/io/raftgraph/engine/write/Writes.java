@@ -59,7 +59,8 @@ public final class Writes {
    * Request: {@code RequestIdentity}, whether another body has claimed the id, the {@link
    * AttemptTime}, the remaining milliseconds, the writer id and, unless that is 0, its epoch, then
    * the mutations. Reply: whether it is a duplicate, the count of (shard, index) pairs for the
-   * bookmark, the pairs, then the results. An empty reply means that a vertex is being deleted.
+   * bookmark, the pairs, then the results. All that follows a false boolean. After a true one comes
+   * an error, and the call is repeated until its timeout.
    */
   static final MessageType SHARD_WRITE = new MessageType(50);
 

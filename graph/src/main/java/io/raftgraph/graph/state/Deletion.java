@@ -1,7 +1,5 @@
 package io.raftgraph.graph.state;
 
-import static java.util.Objects.requireNonNull;
-
 import io.raftgraph.graph.outcome.RequestKey;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.v1.Change.Cause;
@@ -9,9 +7,7 @@ import io.raftgraph.protocol.v1.DeleteEdges;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.HexFormat;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,16 +17,10 @@ import org.jspecify.annotations.Nullable;
 public final class Deletion {
   public static final String KEY_PREFIX = "deletion/";
 
-  /** Marks a source shard that did not answer at the start of an erasure. */
-  static final long UNKNOWN_VERSION = Long.MAX_VALUE;
-
   private final DeleteEdges selector;
   private final boolean includesVertex;
 
-  /**
-   * By source shard: the last version of that shard's edges that this shard had at the start, or
-   * {@link #UNKNOWN_VERSION}.
-   */
+  /** By source shard: the last version of that shard's edges that this shard had at the start. */
   private final long[] lastVersions;
 
   private final @Nullable RequestKey versionKey;
@@ -75,32 +65,11 @@ public final class Deletion {
     return version <= lastVersions[sourceShard];
   }
 
-  /** Returns the source shards whose mirrors of earlier writes may arrive after the start. */
-  public IntStream getUnflushedShards() {
-    return IntStream.range(0, lastVersions.length)
-        .filter(shard -> lastVersions[shard] == UNKNOWN_VERSION);
-  }
-
   public Cause getEdgeCause() {
     if (selector.getErase()) {
       return Cause.ERASURE;
     }
     return includesVertex ? Cause.CASCADE : Cause.WRITE;
-  }
-
-  /**
-   * Returns the encoding with the bounds that {@code evaluator} has for each unflushed shard that
-   * is not in {@code stillUnflushedShards}.
-   */
-  byte[] encodeWithBounds(Evaluator evaluator, BitSet stillUnflushedShards) {
-    long[] versions = lastVersions.clone();
-
-    for (int shard : getUnflushedShards().toArray()) {
-      if (!stillUnflushedShards.get(shard)) {
-        versions[shard] = evaluator.getReceivedVersion(shard);
-      }
-    }
-    return appendVersionKey(encode(selector, includesVertex, versions), requireNonNull(versionKey));
   }
 
   boolean includesVertex() {

@@ -14,7 +14,6 @@ import io.raftgraph.protocol.v1.DeleteEdges;
 import io.raftgraph.protocol.v1.Mutation;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -37,8 +36,6 @@ final class DeletionEvaluator {
   /** The running deletions with {@code erase}, by vertex and key. */
   private final Map<Slice, Map<String, Deletion>> erasures = new HashMap<>();
 
-  private BitSet unflushedShards = new BitSet();
-
   private int stagedBytes;
   private long runningBytes;
 
@@ -49,11 +46,6 @@ final class DeletionEvaluator {
     state
         .listSystemValues(Deletion.KEY_PREFIX)
         .forEach((key, value) -> addRunning(key, value.bytes()));
-  }
-
-  /** See {@link Evaluator#setUnflushedShards}. */
-  void setUnflushedShards(BitSet shards) {
-    unflushedShards = shards;
   }
 
   /** Returns whether a running erasure covers {@code edge}, whose source is in this shard. */
@@ -98,9 +90,6 @@ final class DeletionEvaluator {
     }
     long[] lastVersions = new long[state.getShardCount()];
     Arrays.setAll(lastVersions, evaluator::getReceivedVersion);
-    if (selector.getErase() && selector.getDirection() != DeleteEdges.Direction.OUT) {
-      unflushedShards.stream().forEach(shard -> lastVersions[shard] = Deletion.UNKNOWN_VERSION);
-    }
     lastVersions[state.getShard()] = evaluator.getNextVersion() - 1;
     stagedDeletions.add(Deletion.encode(selector, includesVertex, lastVersions));
     stagedBytes += stagedDeletions.getLast().length;
@@ -145,20 +134,6 @@ final class DeletionEvaluator {
     stagedDeletions.clear();
     stagedVertices.clear();
     stagedBytes = 0;
-  }
-
-  void boundErasure(String key, long expectedVersion, BitSet stillUnflushedShards) {
-    SystemValue value = evaluator.getSystemValue(key);
-    if (value == null || value.version() != expectedVersion) {
-      return;
-    }
-    byte[] bounded =
-        Deletion.decode(value.bytes()).encodeWithBounds(evaluator, stillUnflushedShards);
-    if (!Arrays.equals(bounded, value.bytes())) {
-      evaluator.setSystemValue(key, bounded);
-      runningBytes -= value.bytes().length;
-      addRunning(key, bounded);
-    }
   }
 
   void finishDeletion(String key) {

@@ -18,7 +18,6 @@ import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.Limits;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -266,22 +265,6 @@ public final class Evaluator {
       rollBack(startSize, startSequence);
       throw e;
     }
-  }
-
-  /**
-   * Sets the source shards that may still hold mirrors of saved writes, for the deletions of the
-   * next request.
-   */
-  public void setUnflushedShards(BitSet shards) {
-    deletions.setUnflushedShards(shards);
-  }
-
-  /**
-   * Limits the erasure under {@code key}, if that has {@code expectedVersion}, to the versions
-   * received so far from each source shard that is not in {@code unflushedShards}.
-   */
-  public void boundErasure(String key, long expectedVersion, BitSet unflushedShards) {
-    deletions.boundErasure(key, expectedVersion, unflushedShards);
   }
 
   /** Returns whether a running erasure of {@code target} covers its in half at {@code edge}. */

@@ -46,8 +46,15 @@ public record MutationSummary(
   }
 
   public boolean deletesInEdges() {
-    return hasDeletion()
-        && deletionSelectors.stream()
-            .anyMatch(selector -> selector.getDirection() != DeleteEdges.Direction.OUT);
+    return hasDeletion() && deletionSelectors.stream().anyMatch(MutationSummary::selectsInEdges);
+  }
+
+  public boolean erasesInEdges() {
+    return deletionSelectors.stream()
+        .anyMatch(selector -> selector.getErase() && selectsInEdges(selector));
+  }
+
+  private static boolean selectsInEdges(DeleteEdges selector) {
+    return selector.getDirection() != DeleteEdges.Direction.OUT;
   }
 }

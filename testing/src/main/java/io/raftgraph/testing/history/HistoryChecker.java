@@ -49,6 +49,7 @@ public final class HistoryChecker {
     }
     checks.sort(Comparator.comparingLong(TimedCheck::timeNs));
     checks.forEach(timedCheck -> timedCheck.check().run());
+    operations.forEach(new ErasureChecker(log, timelines, writes)::checkOperation);
   }
 
   /**

@@ -7,12 +7,12 @@ import io.raftgraph.client.Mutations;
 import io.raftgraph.protocol.v1.Change;
 import io.raftgraph.protocol.v1.DeleteEdges;
 import io.raftgraph.protocol.v1.Mutation;
+import io.raftgraph.protocol.v1.MutationResult;
 import io.raftgraph.protocol.v1.Step;
 import io.raftgraph.protocol.v1.TraverseRequest;
 import io.raftgraph.protocol.v1.Vertex;
 import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.protocol.v1.WriteResponse;
-import io.raftgraph.testing.ExpectedFailure;
 import io.raftgraph.testing.simulation.BlockingCluster;
 import java.time.Duration;
 import java.util.List;
@@ -54,12 +54,30 @@ final class ErasureCoverageTest {
   }
 
   @Test
-  @ExpectedFailure("an erasure does not wait for an unreachable shard without a known edge")
   void erasureCoversANewEdgeInAnUnreachableShard() {
     saveEdgeWithoutMirror(false);
     CompletableFuture<byte[]> erasure = startErasure();
     cluster.runFor(Duration.ofSeconds(3));
     finishErasure(erasure);
+  }
+
+  @Test
+  void erasureIsRefusedWhileAShardIsUnreachableButAPlainDeleteIsNot() {
+    saveEdgeWithoutMirror(false);
+    CompletableFuture<byte[]> erasure = startErasure();
+    cluster.runUntil(erasure::isDone);
+    assertThat(erasure.exceptionNow())
+        .hasMessageContaining("UNAVAILABLE")
+        .hasMessageContaining("an erasure of in edges needs every shard");
+    assertThat(cluster.getChanges(0).getLast().getOperation())
+        .isEqualTo(Change.Operation.PUT_VERTEX);
+
+    WriteResponse response =
+        cluster.call(
+            targetNodeId,
+            Mutations.createRequest(Mutations.deleteVertex(payee)),
+            WriteResponse.parser());
+    assertThat(response.getResults(0).getOutcome()).isEqualTo(MutationResult.Outcome.DELETED);
   }
 
   @Test

@@ -1,0 +1,66 @@
+package io.raftgraph.testing.history;
+
+import com.google.common.collect.Iterables;
+import io.raftgraph.protocol.v1.Change;
+import io.raftgraph.protocol.v1.Mutation;
+import io.raftgraph.protocol.v1.MutationResult;
+import io.raftgraph.protocol.v1.WriteRequest;
+import java.util.List;
+import java.util.NavigableMap;
+
+/**
+ * Checks that an acknowledged erasure leaves no in edge that its source's shard had saved before
+ * the erasure was sent, whether or not the write of that edge was acknowledged.
+ */
+final class ErasureChecker {
+  private final CommittedLog log;
+  private final List<ShardTimeline> timelines;
+  private final WriteChecker writes;
+
+  /** {@code timelines} must have all observations. */
+  ErasureChecker(CommittedLog log, List<ShardTimeline> timelines, WriteChecker writes) {
+    this.log = log;
+    this.timelines = timelines;
+    this.writes = writes;
+  }
+
+  void checkOperation(Operation operation) {
+    List<MutationResult> results = operation.getMutationResults();
+    for (int index = 0; index < results.size(); index++) {
+      Mutation mutation = ((WriteRequest) operation.request()).getMutations(index);
+      if (results.get(index).getOutcome() != MutationResult.Outcome.FAILED
+          && (mutation.getDeleteVertex().getErase() || mutation.getDeleteEdges().getErase())) {
+        for (ElementId half : log.getElementsOf(ElementId.of(mutation).owner())) {
+          if (half.kind() == ElementId.Kind.IN_HALF) {
+            checkInHalf(operation, mutation, results.get(index), half);
+          }
+        }
+      }
+    }
+  }
+
+  private void checkInHalf(
+      Operation operation, Mutation erasure, MutationResult result, ElementId inHalf) {
+    ElementId outHalf = inHalf.getOtherHalf();
+    long startNs = writes.getFirstAttempt((WriteRequest) operation.request()).startNs();
+    long savedSequence = timelines.get(log.getShard(outHalf)).getCommittedSequence(startNs);
+    NavigableMap<Long, Change> savedChanges = log.getTimeline(outHalf).headMap(savedSequence, true);
+    if (savedChanges.isEmpty()) {
+      return;
+    }
+    Change saved = savedChanges.lastEntry().getValue();
+    if (!saved.hasAfter() || !MutationRules.selectsHalf(erasure, inHalf, saved)) {
+      return;
+    }
+    long lastSequence =
+        result.getOutcome() == MutationResult.Outcome.DELETED
+            ? result.getVersion()
+            : timelines.get(log.getShard(inHalf)).getHighestSequence(operation.endNs());
+    // A later change is the delete, or a concurrent update that may survive.
+    long nextSequence =
+        Iterables.get(log.getTimeline(inHalf).keySet(), savedChanges.size(), Long.MAX_VALUE);
+    if (nextSequence > lastSequence) {
+      throw new PromiseViolation("erasure", operation, "left the earlier edge", saved);
+    }
+  }
+}
