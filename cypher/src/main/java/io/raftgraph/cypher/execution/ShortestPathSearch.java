@@ -48,6 +48,9 @@ final class ShortestPathSearch {
       Predicate<List<Edge>> visitor) {
     Side forward = new Side(start, direction);
     Side backward = new Side(end, direction.reverse());
+if (start.equals(end)) {
+// The forward side moves first, and may reach its origin again.
+forward.arrivals.clear(); }
     for (int length = 1;
         length <= maxHops && !forward.frontier.isEmpty() && !backward.frontier.isEmpty();
         length++) {
@@ -61,12 +64,10 @@ final class ShortestPathSearch {
       List<VertexId> meetings =
           forward.frontier.stream().filter(backward.frontier::contains).toList();
       for (VertexId meeting : meetings) {
-        if (!forward.walkBack(
-            meeting,
+        if (!forward.walkBack(meeting, forward.depth,
             new ArrayList<>(),
             head ->
-                backward.walkBack(
-                    meeting,
+                backward.walkBack(meeting, backward.depth,
                     new ArrayList<>(head.reversed()),
                     path -> visitor.test(List.copyOf(path))))) {
           break;
@@ -85,7 +86,7 @@ final class ShortestPathSearch {
     /** For each visited vertex, the edges by which shortest paths arrive. */
     private final Map<VertexId, List<Edge>> arrivals = new HashMap<>();
 
-    private Set<VertexId> frontier;
+    private Set<VertexId> frontier; private int depth;
 
     Side(VertexId origin, Direction direction) {
       this.direction = direction;
@@ -117,22 +118,21 @@ final class ShortestPathSearch {
               }
             });
       }
-      frontier = next;
+      frontier = next; depth++;
     }
 
     /**
      * Appends each path from {@code vertex} to the origin to {@code edges}, and returns false once
      * {@code visitor} does.
      */
-    boolean walkBack(VertexId vertex, List<Edge> edges, Predicate<List<Edge>> visitor) {
+    boolean walkBack(VertexId vertex, int hopCount, List<Edge> edges, Predicate<List<Edge>> visitor) {
       execution.getBudget().countSteps(1);
-      List<Edge> arriving = requireNonNull(arrivals.get(vertex));
-      if (arriving.isEmpty()) {
+      if (hopCount == 0) {
         return visitor.test(edges);
       }
-      for (Edge edge : arriving) {
+      for (Edge edge : requireNonNull(arrivals.get(vertex))) {
         edges.add(edge);
-        if (!walkBack(edge.id().getNeighbor(vertex), edges, visitor)) {
+        if (!walkBack(edge.id().getNeighbor(vertex), hopCount - 1, edges, visitor)) {
           return false;
         }
         edges.removeLast();
