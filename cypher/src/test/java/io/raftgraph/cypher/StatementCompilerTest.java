@@ -191,6 +191,15 @@ class StatementCompilerTest {
   }
 
   @Test
+  void refusesAPatternThatWouldTakeMinutesToPlan() {
+    assertThatThrownBy(
+            () ->
+                compiler.compile(
+                    "MATCH " + "(:x {a: 1, b: 1, c: 1}), ".repeat(4000) + "() RETURN 1"))
+        .hasMessageContaining("at most 100 node patterns");
+  }
+
+  @Test
   void refusesQuadraticNumbersOfDeclarations() {
     String variables =
         IntStream.range(0, 2000).mapToObj(i -> "1 AS v" + i).collect(Collectors.joining(", "));

@@ -179,8 +179,10 @@ public final class Budget {
               + estimateBytes(((GraphPath) value).edges(), 0);
       case LIST -> estimateCollectionBytes(Values.asList(value), depth);
       case MAP ->
-          2L * OBJECT_BYTES * Values.asMap(value).size()
-              + estimateCollectionBytes(Values.asMap(value).values(), depth);
+          Values.asMap(value).isEmpty()
+              ? OBJECT_BYTES
+              : 2L * OBJECT_BYTES * Values.asMap(value).size()
+                  + estimateCollectionBytes(Values.asMap(value).values(), depth);
       default -> 3L * OBJECT_BYTES;
     };
   }

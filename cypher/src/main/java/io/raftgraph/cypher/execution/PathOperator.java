@@ -1,11 +1,11 @@
 package io.raftgraph.cypher.execution;
 
-import io.raftgraph.cypher.value.Direction;
 import static java.util.Objects.requireNonNull;
 
 import io.raftgraph.cypher.ast.HopRange;
 import io.raftgraph.cypher.ast.PathPattern;
 import io.raftgraph.cypher.plan.Step;
+import io.raftgraph.cypher.value.Direction;
 import io.raftgraph.cypher.value.Edge;
 import io.raftgraph.cypher.value.VertexId;
 import java.util.List;
@@ -51,14 +51,16 @@ final class PathOperator implements RowOperator {
 
   /**
    * A breadth-first search finds the shortest paths of all. Only if the predicates reject them, or
-   * for an undirected cycle, are trails enumerated by rising length, which can take exponential time.
+   * for an undirected cycle, are trails enumerated by rising length, which can take exponential
+   * time.
    */
   private void findShortest(Row row, Execution execution, Emitter emitter) {
     VertexId start = (VertexId) row.slots()[step.from().slot()];
     VertexId end = (VertexId) row.slots()[step.to().slot()];
     HopRange hops = step.search().hops();
     int length = hops.min();
-    if (!start.equals(end) || (hops.min() > 0 && step.search().access().direction() != Direction.BOTH)) {
+    if (!start.equals(end)
+        || (hops.min() > 0 && step.search().access().direction() != Direction.BOTH)) {
       boolean findsAll =
           step.selector() == PathPattern.Selector.ALL_SHORTEST || !pathPredicates.isEmpty();
       new ShortestPathSearch(row, reader, execution, findsAll)

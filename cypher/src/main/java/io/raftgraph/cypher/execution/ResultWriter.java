@@ -86,11 +86,13 @@ final class ResultWriter {
 
   private ResultElement.ResultEdge toEdge(Edge edge) {
     return new ResultElement.ResultEdge(
-        edge.id(), execution.getReader().isDeleted(edge.id()) ? Map.of() : readProperties(edge));
+        edge.id(),
+        execution.getReader().isDeleted(edge.id()) ? Map.of() : execution.getProperties(edge));
   }
 
-  private Map<String, Object> readProperties(Object element) {
-    Map<String, Object> properties = execution.getProperties(element);
+  /** Unlike those of an edge, the properties of a vertex are not part of its estimated size. */
+  private Map<String, Object> readProperties(VertexId vertex) {
+    Map<String, Object> properties = execution.getProperties(vertex);
     propertyBytes += execution.getBudget().estimateBytes(properties);
     execution.getBudget().checkAllocation((double) propertyBytes);
     return properties;

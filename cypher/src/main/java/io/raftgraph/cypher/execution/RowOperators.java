@@ -6,6 +6,7 @@ import io.raftgraph.cypher.semantic.BoundClause;
 import io.raftgraph.cypher.value.Comparisons;
 import io.raftgraph.cypher.value.Values;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -179,11 +180,12 @@ final class RowOperators {
 
   /** Returns a key that is equal for rows whose {@code slots} are equivalent. */
   static Object toKey(Row row, List<Integer> slots, Execution execution) {
-    List<Object> key = new ArrayList<>(slots.size());
-    for (int slot : slots) {
-      execution.getBudget().countOperand(row.slots()[slot]);
-      key.add(Comparisons.toEquivalenceKey(row.slots()[slot]));
+    Object[] keys = new Object[slots.size()];
+    for (int i = 0; i < keys.length; i++) {
+      Object value = row.slots()[slots.get(i)];
+      execution.getBudget().countOperand(value);
+      keys[i] = Comparisons.toEquivalenceKey(value);
     }
-    return key;
+    return keys.length == 1 ? keys[0] : Arrays.asList(keys);
   }
 }

@@ -37,8 +37,8 @@ final class ShortestPathSearch {
   }
 
   /**
-   * Passes shortest paths between the distinct {@code start} and {@code end} to {@code visitor},
-   * while it returns true.
+   * Passes the shortest non-empty paths to {@code visitor}, while it returns true. A cycle needs a
+   * direction, or it could return along its first edge.
    */
   void search(
       VertexId start,
@@ -48,9 +48,10 @@ final class ShortestPathSearch {
       Predicate<List<Edge>> visitor) {
     Side forward = new Side(start, direction);
     Side backward = new Side(end, direction.reverse());
-if (start.equals(end)) {
-// The forward side moves first, and may reach its origin again.
-forward.arrivals.clear(); }
+    if (start.equals(end)) {
+      // The forward side moves first, and may reach its origin again.
+      forward.arrivals.clear();
+    }
     for (int length = 1;
         length <= maxHops && !forward.frontier.isEmpty() && !backward.frontier.isEmpty();
         length++) {
@@ -64,10 +65,14 @@ forward.arrivals.clear(); }
       List<VertexId> meetings =
           forward.frontier.stream().filter(backward.frontier::contains).toList();
       for (VertexId meeting : meetings) {
-        if (!forward.walkBack(meeting, forward.depth,
+        if (!forward.walkBack(
+            meeting,
+            forward.depth,
             new ArrayList<>(),
             head ->
-                backward.walkBack(meeting, backward.depth,
+                backward.walkBack(
+                    meeting,
+                    backward.depth,
                     new ArrayList<>(head.reversed()),
                     path -> visitor.test(List.copyOf(path))))) {
           break;
@@ -86,7 +91,8 @@ forward.arrivals.clear(); }
     /** For each visited vertex, the edges by which shortest paths arrive. */
     private final Map<VertexId, List<Edge>> arrivals = new HashMap<>();
 
-    private Set<VertexId> frontier; private int depth;
+    private Set<VertexId> frontier;
+    private int depth;
 
     Side(VertexId origin, Direction direction) {
       this.direction = direction;
@@ -118,14 +124,16 @@ forward.arrivals.clear(); }
               }
             });
       }
-      frontier = next; depth++;
+      frontier = next;
+      depth++;
     }
 
     /**
      * Appends each path from {@code vertex} to the origin to {@code edges}, and returns false once
      * {@code visitor} does.
      */
-    boolean walkBack(VertexId vertex, int hopCount, List<Edge> edges, Predicate<List<Edge>> visitor) {
+    boolean walkBack(
+        VertexId vertex, int hopCount, List<Edge> edges, Predicate<List<Edge>> visitor) {
       execution.getBudget().countSteps(1);
       if (hopCount == 0) {
         return visitor.test(edges);

@@ -5,7 +5,6 @@ import io.raftgraph.cypher.plan.Step;
 import io.raftgraph.cypher.semantic.BoundClause;
 import io.raftgraph.cypher.value.Comparisons;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /** A stable sort of each group. Before a limit, it holds at most about twice as many rows. */
@@ -54,7 +53,9 @@ final class SortOperator implements RowOperator {
 
       private void retain(Entry entry) {
         memory.add(entry.row());
-        memory.retain(budget.estimateBytes(Arrays.asList(entry.keys())));
+        for (Object key : entry.keys()) {
+          memory.retain(budget.estimateBytes(key));
+        }
       }
 
       private void sortAndTrim() {

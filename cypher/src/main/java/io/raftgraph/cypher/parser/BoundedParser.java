@@ -59,7 +59,7 @@ final class BoundedParser extends Cypher5Parser {
   private CypherException createRefusal() {
     return new CypherException(
         ErrorKind.STATEMENT_TOO_COMPLEX,
-        "The statement is nested too deeply to parse",
+        "The statement is too deeply nested or too ambiguous to parse",
         Syntax.getPosition(getCurrentToken()));
   }
 

@@ -14,6 +14,8 @@ final class PipelineBuilder {
   interface StatementContext {
     StaticType getSlotType(int slot);
 
+    boolean needsProperties(int edgeSlot);
+
     /** Plans a subquery, as a step that assigns its result slot. */
     Step planSubquery(Term.Subquery subquery, BitSet boundSlots);
 

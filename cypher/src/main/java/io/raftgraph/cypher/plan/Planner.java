@@ -268,6 +268,11 @@ public final class Planner implements PipelineBuilder.StatementContext {
   }
 
   @Override
+  public boolean needsProperties(int edgeSlot) {
+    return !pushdown || statement.valueSlots().contains(edgeSlot);
+  }
+
+  @Override
   public void addNotification(Notification notification) {
     notifications.add(notification);
   }

@@ -47,12 +47,7 @@ public sealed interface BoundClause {
       @Nullable Assignment path) {}
 
   /** An edge pattern. With {@code hops}, its slot holds a list. Empty {@code labels} accept any. */
-  record Link(
-      int slot,
-      Direction direction,
-      Set<String> labels,
-      @Nullable HopRange hops,
-      boolean readsProperties) {}
+  record Link(int slot, Direction direction, Set<String> labels, @Nullable HopRange hops) {}
 
   record Assignment(int slot, Term value) {}
 

@@ -5,10 +5,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** A checked statement. A row has {@code slotTypes.size()} slots. */
+/**
+ * A checked statement. A row has {@code slotTypes.size()} slots. Only the edges in {@code
+ * valueSlots} need their stored properties.
+ */
 public record BoundStatement(
     BoundQuery query,
     List<StaticType> slotTypes,
     Map<Integer, String> slotNames,
+    Set<Integer> valueSlots,
     Set<String> parameterNames,
     boolean explain) {}

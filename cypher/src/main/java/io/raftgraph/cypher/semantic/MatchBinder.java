@@ -18,6 +18,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Binds the patterns of one {@code MATCH} or {@code MERGE}, and declares their variables. */
 final class MatchBinder {
+  /** The planner's time grows with the square of the vertices, times the predicates. */
+  private static final int MAX_VERTEX_PATTERNS = 100;
+
+  private static final int MAX_PREDICATES = 500;
+
   private final Symbols symbols;
   private final ExpressionBinder expressions;
   private final Scope scope;
@@ -39,6 +44,17 @@ final class MatchBinder {
       addPredicates(match.patterns().get(i), chains.get(i));
     }
     predicates.addAll(expressions.bindWhere(match.where(), scope));
+    if (chains.stream().mapToInt(chain -> chain.vertexSlots().size()).sum() > MAX_VERTEX_PATTERNS
+        || predicates.size() > MAX_PREDICATES) {
+      throw new CypherException(
+          ErrorKind.STATEMENT_TOO_COMPLEX,
+          "One MATCH has at most "
+              + MAX_VERTEX_PATTERNS
+              + " node patterns and "
+              + MAX_PREDICATES
+              + " predicates",
+          match.position());
+    }
     return new BoundClause.Match(match.optional(), chains, predicates);
   }
 
@@ -116,10 +132,10 @@ final class MatchBinder {
           "One pattern cannot use a relationship variable twice",
           edge.position());
     }
-    boolean readsProperties =
-        edge.variable() != null || edge.properties() != null || pattern.variable() != null;
-    return new BoundClause.Link(
-        slot, edge.direction(), new TreeSet<>(edge.labels().names()), hops, readsProperties);
+    if (edge.properties() != null || pattern.variable() != null) {
+      symbols.referenceSlot(slot);
+    }
+    return new BoundClause.Link(slot, edge.direction(), new TreeSet<>(edge.labels().names()), hops);
   }
 
   private int declareElement(@Nullable String name, StaticType type, Position position) {

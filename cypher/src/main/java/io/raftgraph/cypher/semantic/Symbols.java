@@ -22,6 +22,10 @@ final class Symbols {
   private static final int MAX_DECLARATION_COUNT = 500_000;
 
   private final Map<Integer, String> slotNames = new HashMap<>();
+
+  /** Counts the references to each slot that may need the stored properties of its edges. */
+  private final Map<Integer, Integer> valueReferenceCounts = new HashMap<>();
+
   private int declarationCount;
   private final List<StaticType> slotTypes = new ArrayList<>();
   private final Set<String> parameterNames = new TreeSet<>();
@@ -60,7 +64,13 @@ final class Symbols {
 
   TypedTerm referenceSlot(int slot) {
     referencedSlots.add(slot);
+    valueReferenceCounts.merge(slot, 1, Integer::sum);
     return new TypedTerm(new Term.Slot(slot), getType(slot));
+  }
+
+  /** Records that the last reference to {@code slot} reads only a key or a timestamp. */
+  void discountReference(int slot) {
+    valueReferenceCounts.computeIfPresent(slot, (_, count) -> count == 1 ? null : count - 1);
   }
 
   Term referenceParameter(String name) {
@@ -85,6 +95,7 @@ final class Symbols {
         query,
         List.copyOf(slotTypes),
         Map.copyOf(slotNames),
+        Set.copyOf(valueReferenceCounts.keySet()),
         Collections.unmodifiableSet(parameterNames),
         explain);
   }

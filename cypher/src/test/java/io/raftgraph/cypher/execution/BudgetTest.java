@@ -138,12 +138,21 @@ class BudgetTest {
         .hasSize(2);
   }
 
-  @Test void searchForADirectedCycleIsLinear() {
-database.run("UNWIND range(1, 30) AS i CREATE (:v {key: toString(i), i: i}) WITH count(*) AS n MATCH (a), (b) WHERE a.i < b.i CREATE (a)-[:e]->(b)");
+  @Test
+  void searchForADirectedCycleIsLinear() {
+    database.run(
+        "UNWIND range(1, 30) AS i CREATE (:v {key: toString(i), i: i}) WITH count(*) AS n MATCH (a), (b) WHERE a.i < b.i CREATE (a)-[:e]->(b)");
 
-assertThat(run("MATCH (a:v {key: '10'}) MATCH p = shortestPath((a)-[*]->(a)) RETURN p", createBudget(1 << 20, 500, 0)).rows()).isEmpty(); }
+    assertThat(
+            run(
+                    "MATCH (a:v {key: '10'}) MATCH p = shortestPath((a)-[*]->(a)) RETURN p",
+                    createBudget(1 << 20, 500, 0))
+                .rows())
+        .isEmpty();
+  }
 
-@Test void unboundedPatternFailsBeyond64HopsAndIsNeverTruncated() {
+  @Test
+  void unboundedPatternFailsBeyond64HopsAndIsNeverTruncated() {
     database.run(
         "UNWIND range(0, 64) AS i MERGE (a:v {key: toString(i)}) MERGE (b:v {key: toString(i + 1)}) CREATE (a)-[:e]->(b)");
 

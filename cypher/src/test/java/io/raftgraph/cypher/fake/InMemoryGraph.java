@@ -43,6 +43,7 @@ public final class InMemoryGraph implements Graph {
   private Map<EdgeId, Edge> edges = new LinkedHashMap<>();
   private Map<VertexId, List<Edge>> edgesByEndpoint = Map.of();
   private List<Mutation> lastMutations = List.of();
+  private Expansion lastExpansion;
   private long sequence;
 
   public InMemoryGraph(int pageSize, boolean oneShard) {
@@ -61,6 +62,10 @@ public final class InMemoryGraph implements Graph {
   /** Returns the live list of the names of the methods that were called. */
   public List<String> getCalls() {
     return calls;
+  }
+
+  public Expansion getLastExpansion() {
+    return lastExpansion;
   }
 
   public List<Mutation> getLastMutations() {
@@ -85,6 +90,7 @@ public final class InMemoryGraph implements Graph {
   @Override
   public Page<Expansion.Match> expand(Expansion expansion, String pageToken, Budget budget) {
     calls.add("expand");
+    lastExpansion = expansion;
     int[] cursor =
         pageToken == null
             ? new int[3]

@@ -80,6 +80,14 @@ class PlanTest {
     assertThat(statement.isUnanchored()).isFalse();
   }
 
+  @ParameterizedTest
+  @CsvSource({"e.key + e.timestamp_ms, false", "e.timestamp_ms + e.amount, true", "*, true"})
+  void edgePropertiesAreReadOnlyIfNeeded(String projection, boolean expected) {
+    database.run("MATCH (:account {key: 'a1'})-[e]->() RETURN " + projection);
+
+    assertThat(database.getGraph().getLastExpansion().includeProperties()).isEqualTo(expected);
+  }
+
   @Test
   void scanSendsANotification() {
     assertThat(database.run("MATCH (a:account {risk: 1}) RETURN a").summary().notifications())
