@@ -116,11 +116,7 @@ public final class Engine implements AutoCloseable {
     RecoveryService.install(node, replicas, controlPlane, clock);
     streamsByLoop =
         StreamService.install(
-            node,
-            replicas,
-            clock,
-            scheduler,
-            loop -> retentionByLoop.get(loop.getIndex()).getPolicies());
+            node, replicas, clock, scheduler, loop -> retentionByLoop.get(loop.getIndex()));
     replicas.start(isNewCluster, clock, getCapacity::apply);
   }
 

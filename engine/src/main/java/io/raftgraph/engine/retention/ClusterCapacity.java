@@ -154,6 +154,11 @@ public final class ClusterCapacity implements ElectionSpaceCheck {
     return spareBytesByNode;
   }
 
+  /** Returns whether this node or a voter of {@code shard} has no free space above its reserve. */
+  public boolean isAnyDiskAtReserve(int shard) {
+    return getSpareBytesByNode(shard).values().stream().anyMatch(spareBytes -> spareBytes <= 0);
+  }
+
   private @Nullable Report findReport(int nodeId) {
     Report report = reportsByNode.get(nodeId);
     if (report == null || report.expiryNs() <= loop.getNowNs()) {

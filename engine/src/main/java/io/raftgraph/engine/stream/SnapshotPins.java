@@ -23,6 +23,7 @@ import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 
 /** Creates, releases and expires the {@link SnapshotPin}s of the shards that one loop leads. */
@@ -36,18 +37,27 @@ final class SnapshotPins {
 
   private final ForwardClock uptime;
   private final SnapshotViews views;
+  private final IntPredicate isAnyDiskAtReserve;
   private final long leaseMs;
   private final long maxTimeMs;
 
-  private SnapshotPins(EngineLoop loop, ClusterClock clock, SnapshotViews views) {
+  private SnapshotPins(
+      EngineLoop loop, ClusterClock clock, SnapshotViews views, IntPredicate isAnyDiskAtReserve) {
+    this.isAnyDiskAtReserve = isAnyDiskAtReserve;
     this.uptime = clock.getUptime();
     this.views = views;
     this.leaseMs = loop.getSettings().get(StreamSettings.SNAPSHOT_LEASE).toMillis();
     this.maxTimeMs = loop.getSettings().get(StreamSettings.SNAPSHOT_MAX_TIME).toMillis();
   }
 
-  static void install(EngineLoop loop, Replicas replicas, ClusterClock clock, SnapshotViews views) {
-    SnapshotPins pins = new SnapshotPins(loop, clock, views);
+  /** {@code isAnyDiskAtReserve} takes a shard. */
+  static void install(
+      EngineLoop loop,
+      Replicas replicas,
+      ClusterClock clock,
+      SnapshotViews views,
+      IntPredicate isAnyDiskAtReserve) {
+    SnapshotPins pins = new SnapshotPins(loop, clock, views, isAnyDiskAtReserve);
     LeaderCommand.register(
         replicas,
         StreamCalls.CREATE_PIN,
@@ -187,9 +197,7 @@ final class SnapshotPins {
 
   private void evictIdlePins(Replica leader, Set<String> readKeys) {
     Map<String, SnapshotPin> pins = listPins(leader);
-    long nowMs = getUptimeMs(pins.values());
-    BiPredicate<String, SnapshotPin> isIdle =
-        (key, pin) -> !readKeys.contains(key) && nowMs - pin.writeUptimeMs() >= leaseMs;
+    BiPredicate<String, SnapshotPin> isIdle = createIdlePredicate(leader, readKeys);
     if (pins.size() >= MAX_PIN_COUNT) {
       pins.forEach(
           (key, pin) -> {
@@ -200,6 +208,21 @@ final class SnapshotPins {
     } else if (listIndexes(pins.values()).size() >= MAX_VIEW_COUNT) {
       evictOldestView(leader, (key, pin) -> !pin.isActive() || isIdle.test(key, pin));
     }
+  }
+
+  /** The file of the latest checkpoint would stay without its pins. */
+  private void evictIdleSupersededView(Replica leader, Set<String> readKeys) {
+    Set<Long> supersededIndexes = leader.getAppliedState().listSupersededPinIndexes();
+    evictOldestView(
+        leader,
+        createIdlePredicate(leader, readKeys)
+            .and((_, pin) -> supersededIndexes.contains(pin.index())));
+  }
+
+  private BiPredicate<String, SnapshotPin> createIdlePredicate(
+      Replica leader, Set<String> readKeys) {
+    long nowMs = getUptimeMs(listPins(leader).values());
+    return (key, pin) -> !readKeys.contains(key) && nowMs - pin.writeUptimeMs() >= leaseMs;
   }
 
   private ResumeToken findStart(Replica replica, long pinId) {
@@ -217,6 +240,11 @@ final class SnapshotPins {
     if (replica.isLeader()
         && !replica.getState().listSystemValues(SnapshotPin.KEY_PREFIX).isEmpty()) {
       replica.awaitWritable(Waiter.of(() -> deleteExpiredPins(replica), () -> {}));
+      if (isAnyDiskAtReserve.test(replica.getShard())) {
+        views
+            .getReads()
+            .queryReadPins(replica, readKeys -> evictIdleSupersededView(replica, readKeys));
+      }
     }
   }
 

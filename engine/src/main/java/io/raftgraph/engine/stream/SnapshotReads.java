@@ -5,6 +5,7 @@ import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.shard.Waiter;
+import io.raftgraph.protocol.ResumeToken;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -16,12 +17,13 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
- * Finds the pins whose rows some replica has served recently. A shard at its limit of snapshots
- * evicts others, or else readers that were killed would block backups until their pins end. Owned
- * by one loop.
+ * Finds the pins that had an open stream recently. A shard at its limit of snapshots, or with a
+ * full disk, evicts others, or else readers that were killed would block backups and writes until
+ * their pins end. Owned by one loop.
  */
 final class SnapshotReads {
   private static final long QUERY_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
+  private static final long MIN_REPORT_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private record PinKey(int shard, long pinId) {}
 
@@ -41,6 +43,27 @@ final class SnapshotReads {
               .filter(pin -> pin.shard() == replica.getShard())
               .forEach(pin -> reply.writeLong(pin.pinId()));
         });
+    replicas.registerCallHandler(
+        StreamCalls.RECORD_PIN_READ,
+        (replica, caller, request) -> {
+          recordRead(replica.getShard(), request.readLong());
+          caller.reply();
+        });
+  }
+
+  /** Tells any replica that an open stream depends on the pin of {@code token}. */
+  static void reportRead(EngineLoop loop, ResumeToken token) {
+    loop.getCalls()
+        .callAnyReplica(
+            token.shard(),
+            StreamCalls.RECORD_PIN_READ,
+            loop.getNowNs() + StreamCalls.TIMEOUT_NS,
+            ShardCall.of(output -> output.writeLong(SnapshotPin.getId(token)), _ -> {}, _ -> {}));
+  }
+
+  /** Returns an interval of {@link #reportRead} that tolerates one lost report. */
+  long getReportIntervalNs() {
+    return Math.max(MIN_REPORT_INTERVAL_NS, windowNs / 3);
   }
 
   void recordRead(int shard, long pinId) {

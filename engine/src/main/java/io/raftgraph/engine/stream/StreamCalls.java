@@ -29,6 +29,7 @@ final class StreamCalls {
   static final MessageType CREATE_LOG_PIN = new MessageType(115);
   static final MessageType DELETE_LOG_PIN = new MessageType(116);
   static final MessageType LIST_READ_PINS = new MessageType(117);
+  static final MessageType RECORD_PIN_READ = new MessageType(187);
 
   static final long TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
 

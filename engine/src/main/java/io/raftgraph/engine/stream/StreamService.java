@@ -6,6 +6,7 @@ import io.raftgraph.engine.background.BackgroundScheduler;
 import io.raftgraph.engine.background.BackgroundScheduler.Priority;
 import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.engine.retention.RetentionPolicies;
+import io.raftgraph.engine.retention.RetentionService;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Node;
 import io.raftgraph.engine.shard.NodeReplicas;
@@ -77,12 +78,12 @@ public final class StreamService {
       NodeReplicas replicas,
       ClusterClock clock,
       BackgroundScheduler scheduler,
-      Function<EngineLoop, RetentionPolicies> getPolicies) {
+      Function<EngineLoop, RetentionService> getRetention) {
     SharedStreamState sharedState = SharedStreamState.create(node.getControlLoop());
     for (EngineLoop loop : node.getLoops()) {
       StreamService service = new StreamService(loop, sharedState, scheduler);
       sharedState.services().add(service);
-      service.registerHandlers(replicas.get(loop), clock, scheduler, getPolicies.apply(loop));
+      service.registerHandlers(replicas.get(loop), clock, scheduler, getRetention.apply(loop));
     }
     return List.copyOf(sharedState.services());
   }
@@ -91,14 +92,18 @@ public final class StreamService {
       Replicas replicas,
       ClusterClock clock,
       BackgroundScheduler scheduler,
-      RetentionPolicies policies) {
+      RetentionService retention) {
+    RetentionPolicies policies = retention.getPolicies();
     loop.scheduleRepeating(FetchService.TICK_INTERVAL_NS, this::runTick);
     SnapshotViews views = SnapshotViews.install(loop, replicas);
+    loop.scheduleRepeating(
+        views.getReads().getReportIntervalNs(),
+        () -> List.copyOf(subscriptions).forEach(Subscription::reportPinRead));
     FetchService fetches =
         FetchService.install(
             loop, replicas, sharedState, new HistoryReader(loop, scheduler), views);
     PositionFinder.install(replicas, clock, fetches);
-    SnapshotPins.install(loop, replicas, clock, views);
+    SnapshotPins.install(loop, replicas, clock, views, retention.getCapacity()::isAnyDiskAtReserve);
     LogPins.install(loop, replicas, clock);
     GroupPositions.install(replicas, clock.getUptime());
     if (loop.equals(loop.getNode().getControlLoop())) {

@@ -161,6 +161,13 @@ public final class Subscription {
     return true;
   }
 
+  /** A slow consumer fetches rarely, and one that catches up fetches no rows at all. */
+  void reportPinRead() {
+    if (pinnedStart != null) {
+      SnapshotReads.reportRead(loop, pinnedStart);
+    }
+  }
+
   boolean isHeartbeatDue() {
     return loop.getNowNs() >= heartbeatDeadlineNs;
   }

@@ -1,6 +1,7 @@
 package io.raftgraph.testing.simulation;
 
 import static io.raftgraph.testing.simulation.Scheduler.SECOND_NS;
+import static io.raftgraph.testing.simulation.ScriptedStreams.createClaim;
 import static io.raftgraph.testing.simulation.ScriptedStreams.getKeys;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,14 +9,18 @@ import io.raftgraph.engine.retention.RetentionFloor;
 import io.raftgraph.engine.shard.PinnedCheckpoints;
 import io.raftgraph.graph.state.ShardState;
 import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.v1.StreamBatch;
 import io.raftgraph.protocol.v1.SubscribeRequest;
 import io.raftgraph.protocol.v1.SubscribeRequest.From;
+import io.raftgraph.storage.SnapshotFiles;
+import io.raftgraph.storage.SnapshotId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** When the pin of a snapshot ends. */
@@ -132,6 +137,28 @@ class SnapshotReleaseTest {
   }
 
   @Test
+  void formerOwnerOnALaggingReplicaIsFencedInsteadOfExpired() {
+    streams.putVertex("row");
+    Machine follower = streams.findFollower();
+    RecordingSubscriber former =
+        new RecordingSubscriber(
+            follower, createClaim("risk", streams.joinGroup("risk", "old", From.SNAPSHOT)));
+    former.afterBatch = () -> former.setStalled(true);
+    streams.runUntil(() -> !former.batches.isEmpty());
+    scheduler.runFor(MAX_TIME_NS + 3 * SECOND_NS);
+    SubscribeRequest.Builder claim =
+        createClaim("risk", streams.joinGroup("risk", "new", From.SNAPSHOT));
+    follower.extraNetworkDelayNs = SECOND_NS / 20;
+    streams.subscribe(streams.findLeader(0), claim.setFrom(From.LATEST));
+
+    former.setStalled(false);
+    streams.runUntil(() -> former.isClosed);
+
+    // After TOKEN_EXPIRED, its reset handler could discard the state of the new owner.
+    assertThat(former.error.getCode()).isEqualTo(ErrorCode.FENCED);
+  }
+
+  @Test
   void abandonedSnapshotDoesNotKeepADiskFull() {
     try (ScriptedStreams sizeLimited =
         new ScriptedStreams(3, Map.of("log.retention.size", "4KiB", "log.segment.size", "1KiB"))) {
@@ -149,6 +176,70 @@ class SnapshotReleaseTest {
 
       assertThat(RetentionFloor.read(getState(sizeLimited)).sequence()).isGreaterThan(15);
     }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"SNAPSHOT_BEGIN", "SNAPSHOT_END"})
+  void abandonedSnapshotsDoNotEvictASlowReader(StreamBatch.Type lastType) {
+    streams.putVertex("row");
+    RecordingSubscriber slow = stallSnapshotAfter(streams, lastType);
+    for (int index = 0; index < 3; index++) {
+      streams.putVertex("change" + index);
+      abandonSnapshot(streams);
+    }
+    streams.putVertex("last");
+    scheduler.runFor(3 * LEASE_NS);
+
+    assertThat(streams.readToEnd(createRequest()).error.getCode()).isEqualTo(ErrorCode.OVERLOADED);
+    scheduler.runFor(SECOND_NS);
+    assertThat(getKeys(streams.readToEnd(createRequest()))).isEmpty();
+    scheduler.runFor(LEASE_NS);
+
+    slow.setStalled(false);
+    streams.runUntil(() -> slow.isClosed || slow.changes.size() == 4);
+    assertThat(getKeys(slow)).containsExactly("change0", "change1", "change2", "last");
+  }
+
+  @Test
+  void fullDiskDeletesTheSupersededFilesThatNobodyReads() {
+    try (ScriptedStreams full =
+        new ScriptedStreams(
+            3, Map.of("log.retention.size", "1GiB", "stream.snapshot.lease", "5s"))) {
+      full.putVertex("row");
+      RecordingSubscriber slow = stallSnapshotAfter(full, StreamBatch.Type.SNAPSHOT_BEGIN);
+      for (int index = 0; index < 3; index++) {
+        full.putVertex("change" + index);
+        abandonSnapshot(full);
+      }
+      full.scheduler.runFor(3 * LEASE_NS);
+      Machine follower = full.findFollower();
+      SnapshotFiles files = follower.process.findReplica(0).getShardLog().getSnapshots();
+      List<SnapshotId> ids = files.list();
+      assertThat(ids).hasSize(4);
+
+      follower.disk.setCapacityBytes(follower.disk.getUsedBytes() + (64 << 10));
+      full.scheduler.runFor(10 * SECOND_NS);
+
+      assertThat(files.list()).containsExactlyInAnyOrder(ids.getFirst(), ids.getLast());
+      slow.setStalled(false);
+      full.runUntil(() -> slow.isClosed || slow.changes.size() == 3);
+      assertThat(getKeys(slow)).hasSize(3);
+    }
+  }
+
+  /** Returns an open stream whose transport takes nothing after a batch of {@code lastType}. */
+  private static RecordingSubscriber stallSnapshotAfter(
+      ScriptedStreams streams, StreamBatch.Type lastType) {
+    RecordingSubscriber reader =
+        new RecordingSubscriber(streams.findFollower(), createRequest().setFollow(true));
+    reader.afterBatch =
+        () -> {
+          if (reader.batches.getLast().getType() == lastType) {
+            reader.setStalled(true);
+          }
+        };
+    streams.runUntil(() -> reader.batches.stream().anyMatch(batch -> batch.getType() == lastType));
+    return reader;
   }
 
   private RecordingSubscriber readUnreleased(String token) {
