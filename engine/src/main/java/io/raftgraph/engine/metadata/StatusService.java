@@ -11,8 +11,6 @@ import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.engine.shard.NodeReplicas;
 import io.raftgraph.engine.shard.Replica;
-import io.raftgraph.protocol.RaftGraphException;
-import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.NodeInfo;
 import io.raftgraph.protocol.v1.NodeStatus;
 import io.raftgraph.protocol.v1.ReplicaStatus;
@@ -105,12 +103,7 @@ public final class StatusService {
   }
 
   private RoutingResponse getRouting() {
-    if (loop.getNode().isFenced()) {
-      throw new RaftGraphException(
-          ErrorCode.UNAVAILABLE,
-          "admin force-leader has continued the cluster without node %d; stop it, and delete its data directory"
-              .formatted(loop.getNodeId()));
-    }
+
     RoutingResponse.Builder routing =
         RoutingResponse.newBuilder()
             .setClusterMap(topology.getClusterMap())

@@ -3,6 +3,7 @@ package io.raftgraph.engine.recovery;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.PeerHealth;
+import io.raftgraph.engine.runtime.Platform;
 import io.raftgraph.engine.runtime.RecoveryPlans;
 import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.protocol.v1.ClusterMap;
@@ -12,7 +13,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,7 +25,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A node that learns of a later plan without it discards nothing. It stops serving until its
  * process ends, unless the plan may be a mistake: one of a minority, made while this node was
- * running.
+ * running. That decision outlasts a restart.
  */
 final class Fence implements Topology.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(Fence.class);
@@ -32,18 +35,22 @@ final class Fence implements Topology.Listener {
   private final EngineLoop loop;
   private final PlanStore store;
   private final Runnable onFenced;
-  private final long startTimeMs;
+  private final long startNs;
+  private List<RecoveryPlan> ignoredPlans;
+  private boolean isStoring;
 
   /** By peer: when a batch with another plan last caused a notice. */
   private final SortedMap<Integer, Long> contactTimesNs = new TreeMap<>();
 
   private long announcedPlanId;
 
+  /** Blocks. */
   Fence(EngineLoop loop, PlanStore store, Runnable onFenced) {
     this.loop = loop;
     this.store = store;
     this.onFenced = onFenced;
-    startTimeMs = loop.getNode().getPlatform().getWallTimeMs();
+    startNs = loop.getNode().getPlatform().getMonotonicTimeNs();
+    ignoredPlans = PlanFile.IGNORED.readPlans(loop.getNode().getPlatform().getFileSystem());
     announcedPlanId = loop.getTopology().getPlanId();
   }
 
@@ -57,7 +64,7 @@ final class Fence implements Topology.Listener {
     loop.getMessenger()
         .register(
             MessageType.PLAN_NOTICE,
-            (_, _, _, body) -> onNotice(body.readMessage(RecoveryPlan.parser())));
+            (_, _, _, body) -> onNotice(body.readMessage(RecoveryPlan.parser()), body.readLong()));
     loop.getTopology().addListener(this);
     loop.getNode().addProblemSource(this::listProblems);
   }
@@ -86,30 +93,53 @@ final class Fence implements Topology.Listener {
     }
   }
 
+  /** The notice has the plan's age, so that the receiver's wall clock does not matter. */
   private void sendNotice(int peerId) {
+    RecoveryPlan plan = RecoveryPlans.getPlan(loop.getTopology().getClusterMap());
     loop.getMessenger()
         .sendToShard(peerId, loop.getTopology().getMetadataShard(), MessageType.PLAN_NOTICE)
-        .writeMessage(RecoveryPlans.getPlan(loop.getTopology().getClusterMap()));
+        .writeMessage(plan)
+        .writeLong(loop.getWallTimeMs() - plan.getTimeMs());
   }
 
-  private void onNotice(RecoveryPlan plan) {
+  private void onNotice(RecoveryPlan plan, long planAgeMs) {
     ClusterMap map = loop.getTopology().getClusterMap();
     if (loop.getNode().isFenced()
         || plan.getTimeMs() <= RecoveryPlans.getPlan(map).getTimeMs()
-        || store.listPreparedPlans().contains(plan)) {
+        || store.listPreparedPlans().contains(plan)
+        || ignoredPlans.contains(plan)) {
       return;
     }
     long memberCount =
         map.getNodesList().stream()
             .filter(node -> plan.getMembersList().contains(node.getId()))
             .count();
-    if (2 * memberCount > map.getNodesCount() || startTimeMs > plan.getTimeMs()) {
+    if (2 * memberCount > map.getNodesCount()
+        || TimeUnit.NANOSECONDS.toMillis(loop.getNowNs() - startNs) < planAgeMs) {
       LOG.error(
-          "An admin force-leader has continued the cluster with the nodes {}. This node serves nothing until it starts with an empty data directory",
+          "An admin force-leader has continued the cluster with the nodes {}. This node serves nothing. Restart it with an empty data directory or, if that command was a mistake, with its data after those nodes have stopped",
           plan.getMembersList());
       loop.getNode().markFenced();
       onFenced.run();
+    } else if (!isStoring) {
+      ignorePlan(plan);
     }
+  }
+
+  private void ignorePlan(RecoveryPlan plan) {
+    List<RecoveryPlan> plans = Stream.concat(ignoredPlans.stream(), Stream.of(plan)).toList();
+    isStoring = true;
+    loop.runInBackground(
+        Platform.Pool.IO,
+        Executors.callable(
+            () -> PlanFile.IGNORED.writePlans(loop.getNode().getPlatform().getFileSystem(), plans),
+            plan),
+        _ -> {
+          isStoring = false;
+          ignoredPlans = plans;
+        },
+        // The next notice repeats the attempt.
+        _ -> isStoring = false);
   }
 
   private List<Problem> listProblems() {
@@ -125,7 +155,7 @@ final class Fence implements Topology.Listener {
           createProblem(
               "Node %d is fenced: `admin force-leader` has continued the cluster without it."
                   .formatted(loop.getNodeId()),
-              "Stop it, delete its data directory, and start it again."));
+              "Stop it, delete its data directory, and start it again. If that command was a mistake, instead stop the nodes of its plan, and restart this node with its data."));
     } else if (!peers.isEmpty()) {
       problems.add(
           createProblem(

@@ -13,12 +13,14 @@ import java.util.List;
  * @param isLoading whether the node has replicas that it cannot describe yet
  * @param hasPreparedPlan whether it has stored a plan that has not started
  * @param highestEpoch the highest epoch in any of its terms, versions and plans
+ * @param latestPlanTimeMs the latest time of a plan that it has prepared or runs
  * @param offeredVersion the version of the metadata that other nodes can fetch from it
  */
 record NodeReport(
     boolean isLoading,
     boolean hasPreparedPlan,
     int highestEpoch,
+    long latestPlanTimeMs,
     long mapVersion,
     long cacheVersion,
     long offeredVersion,
@@ -52,6 +54,7 @@ record NodeReport(
             input.readLong(),
             input.readLong(),
             input.readLong(),
+            input.readLong(),
             new ArrayList<>());
     while (input.hasRemaining()) {
       report.replicas.add(
@@ -68,7 +71,11 @@ record NodeReport(
 
   void encode(WireWriter output) {
     output.writeBoolean(isLoading).writeBoolean(hasPreparedPlan).writeVarint(highestEpoch);
-    output.writeLong(mapVersion).writeLong(cacheVersion).writeLong(offeredVersion);
+    output
+        .writeLong(latestPlanTimeMs)
+        .writeLong(mapVersion)
+        .writeLong(cacheVersion)
+        .writeLong(offeredVersion);
     for (ReplicaReport replica : replicas) {
       output.writeMessage(replica.log).writeBytes(replica.configuration.encode());
       output

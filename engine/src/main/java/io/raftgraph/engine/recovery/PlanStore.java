@@ -62,7 +62,7 @@ final class PlanStore {
     this.loop = loop;
     this.controlPlane = controlPlane;
     this.executors = executors;
-    storedPlans = PlanFile.readPlans(loop.getNode().getPlatform().getFileSystem());
+    storedPlans = PlanFile.PREPARED.readPlans(loop.getNode().getPlatform().getFileSystem());
     executors.forEach(executor -> executor.setStoredPlans(storedPlans));
     loop.getCalls().register(SURVEY, this::onSurvey);
     loop.getCalls()
@@ -92,7 +92,7 @@ final class PlanStore {
     if (loop.getNode().isFenced()) {
       throw new RaftGraphException(
           ErrorCode.CONDITION_FAILED,
-          "node %d is fenced by an earlier admin force-leader; stop it, and delete its data directory"
+          "node %d is fenced by an earlier admin force-leader; see its log"
               .formatted(loop.getNodeId()));
     }
     surveyId = request.readLong();
@@ -129,6 +129,9 @@ final class PlanStore {
             isStoring || reports.stream().anyMatch(PlanExecutor.LoopReport::isLoading),
             !listPreparedPlans().isEmpty(),
             highestEpoch,
+            storedPlans.stream()
+                .mapToLong(RecoveryPlan::getTimeMs)
+                .reduce(RecoveryPlans.getPlan(map).getTimeMs(), Math::max),
             map.getVersion(),
             controlPlane.getStore(loop).getVersion(),
             controlPlane.getOfferedVersion(),
@@ -165,7 +168,8 @@ final class PlanStore {
     loop.runInBackground(
         Platform.Pool.IO,
         Executors.callable(
-            () -> PlanFile.writePlans(loop.getNode().getPlatform().getFileSystem(), plans), plan),
+            () -> PlanFile.PREPARED.writePlans(loop.getNode().getPlatform().getFileSystem(), plans),
+            plan),
         _ -> {
           isStoring = false;
           storedPlans = plans;

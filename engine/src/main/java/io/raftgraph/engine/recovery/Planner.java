@@ -86,13 +86,16 @@ final class Planner {
       throw new RaftGraphException(
           ErrorCode.LIMIT_EXCEEDED, "the cluster has used all its epochs; restore a backup");
     }
-    RecoveryPlan predecessor = RecoveryPlans.getPlan(map);
+    long timeMs =
+        reportsByNode.values().stream()
+            .mapToLong(report -> report.latestPlanTimeMs() + 1)
+            .reduce(wallTimeMs, Math::max);
     RecoveryPlan.Builder plan =
         RecoveryPlan.newBuilder()
             .setId(id)
-            .setPredecessorId(predecessor.getId())
+            .setPredecessorId(RecoveryPlans.getPlanId(map))
             .setEpoch(epoch)
-            .setTimeMs(Math.max(wallTimeMs, predecessor.getTimeMs() + 1))
+            .setTimeMs(timeMs)
             .addAllMembers(reportsByNode.keySet())
             .setOperatorName(operatorName)
             .setRevokesTokens(isMetadataLost() && mayHaveMissedRevocation());

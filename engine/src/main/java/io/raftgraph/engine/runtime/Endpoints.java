@@ -13,6 +13,7 @@ import io.raftgraph.protocol.v1.LeaveGroupRequest;
 import io.raftgraph.protocol.v1.MembershipChange;
 import io.raftgraph.protocol.v1.ResetGroupRequest;
 import io.raftgraph.protocol.v1.RevokeCredentialRequest;
+import io.raftgraph.protocol.v1.StatusRequest;
 import io.raftgraph.protocol.v1.UpdateGroupRequest;
 import io.raftgraph.protocol.v1.UpdateRetentionRequest;
 import java.util.Arrays;
@@ -112,6 +113,15 @@ public final class Endpoints {
     if (handler == null) {
       context.fail(
           ErrorCode.INVALID_ARGUMENT, "this node does not serve " + requestType.getSimpleName());
+      return;
+    }
+    if (loop != null && loop.getNode().isFenced() && requestType != StatusRequest.class) {
+      // A final error, such as for an unknown bookmark, would keep the client from trying another
+      // node.
+      context.fail(
+          ErrorCode.UNAVAILABLE,
+          "node %d is fenced: admin force-leader has continued the cluster without it; see its log"
+              .formatted(loop.getNodeId()));
       return;
     }
     if (loop != null && UNCONDITIONAL_COMMANDS.contains(requestType)) {

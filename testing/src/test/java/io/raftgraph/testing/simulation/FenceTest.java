@@ -9,6 +9,7 @@ import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.protocol.v1.ClusterMap;
+import io.raftgraph.protocol.v1.Consistency;
 import io.raftgraph.protocol.v1.ForceLeaderRequest;
 import io.raftgraph.protocol.v1.ForceLeaderResponse;
 import io.raftgraph.protocol.v1.GetRequest;
@@ -27,6 +28,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Recovery plans and membership changes that meet a live leader, another plan or a delay. */
 class FenceTest {
@@ -156,14 +159,34 @@ class FenceTest {
     }
     assertThatThrownBy(() -> shard.forceLeader(cluster.getMachine(1)))
         .hasMessageContaining("is fenced");
+    VertexId vertex = BlockingCluster.findVertex("account", 0);
+    String bookmark =
+        shard
+            .call(
+                3,
+                Mutations.createRequest(Mutations.putVertex(vertex, Map.of())),
+                WriteResponse.parser())
+            .getBookmark();
+    GetRequest read =
+        GetRequest.newBuilder()
+            .setVertex(vertex)
+            .setConsistency(Consistency.FOLLOWER)
+            .setBookmark(bookmark)
+            .build();
+    assertThatThrownBy(() -> shard.call(1, read, GetResponse.parser()))
+        .hasMessageStartingWith("UNAVAILABLE");
   }
 
-  @Test
-  void planOfAnIsolatedNodeDoesNotStopTheMajority() {
+  @ParameterizedTest
+  @ValueSource(longs = {0, -60_000, 60_000})
+  void planOfAnIsolatedNodeDoesNotStopTheMajority(long clockErrorMs) {
     Machine isolated = cluster.getMachine(3);
+    isolated.wallClockOffsetMs = clockErrorMs;
     Runnable healNetwork = cluster.network.isolateMachine(isolated);
     shard.forceLeader(isolated);
     healNetwork.run();
+    shard.scheduler.runFor(5 * SECOND_NS);
+    cluster.crashNode(cluster.getMachine(1), 0);
     shard.scheduler.runFor(10 * SECOND_NS);
 
     assertThat(cluster.getOtherMachines(isolated))
