@@ -34,7 +34,7 @@ final class Fence implements Topology.Listener {
 
   private final EngineLoop loop;
   private final PlanStore store;
-  private final Runnable onFenced;
+  private final Runnable onFenceChanged;
   private final long startNs;
   private List<RecoveryPlan> ignoredPlans;
   private boolean isStoring;
@@ -45,10 +45,10 @@ final class Fence implements Topology.Listener {
   private long announcedPlanId;
 
   /** Blocks. */
-  Fence(EngineLoop loop, PlanStore store, Runnable onFenced) {
+  Fence(EngineLoop loop, PlanStore store, Runnable onFenceChanged) {
     this.loop = loop;
     this.store = store;
-    this.onFenced = onFenced;
+    this.onFenceChanged = onFenceChanged;
     startNs = loop.getNode().getPlatform().getMonotonicTimeNs();
     ignoredPlans = PlanFile.IGNORED.readPlans(loop.getNode().getPlatform().getFileSystem());
     announcedPlanId = loop.getTopology().getPlanId();
@@ -73,6 +73,8 @@ final class Fence implements Topology.Listener {
   public void onMapChanged() {
     if (announcedPlanId != loop.getTopology().getPlanId()) {
       announcedPlanId = loop.getTopology().getPlanId();
+      // The notice that fenced this node may be older than the plan that it has now started.
+      setFenced(false);
       // In this cycle, a batch may already have the previous plan's id.
       loop.runNextCycle(
           () ->
@@ -119,11 +121,15 @@ final class Fence implements Topology.Listener {
       LOG.error(
           "An admin force-leader has continued the cluster with the nodes {}. This node serves nothing. Restart it with an empty data directory or, if that command was a mistake, with its data after those nodes have stopped",
           plan.getMembersList());
-      loop.getNode().markFenced();
-      onFenced.run();
+      setFenced(true);
     } else if (!isStoring) {
       ignorePlan(plan);
     }
+  }
+
+  private void setFenced(boolean isFenced) {
+    loop.getNode().setFenced(isFenced);
+    onFenceChanged.run();
   }
 
   private void ignorePlan(RecoveryPlan plan) {

@@ -139,9 +139,9 @@ public final class Node {
     return isStopping;
   }
 
-  /** Records that a recovery plan has continued the cluster without this node. */
-  public void markFenced() {
-    isFenced = true;
+  /** Sets whether a recovery plan has continued the cluster without this node. */
+  public void setFenced(boolean isFenced) {
+    this.isFenced = isFenced;
   }
 
   public boolean isFenced() {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.raftgraph.client.Mutations;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.MessageType;
+import io.raftgraph.engine.runtime.Node;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.protocol.v1.Consistency;
@@ -215,6 +216,23 @@ class FenceTest {
                 .call(3, GetRequest.newBuilder().setVertex(vertex).build(), GetResponse.parser())
                 .getFound())
         .isTrue();
+  }
+
+  @Test
+  void memberThatARivalPlanHasFencedServesOnceItStartsItsOwnPlan() {
+    Machine member = addNode();
+    shard.stopNode(cluster.getMachine(1));
+    shard.stopNode(cluster.getMachine(2));
+    var _ = BlockingCluster.send(member, RecoverySimulation.REQUEST, false);
+    Node node = cluster.getMachine(3).process.getEngine().getNode();
+    cluster.scheduler.scheduleWhen(
+        () -> cluster.getMachine(3).disk.exists("recovery-plans"),
+        10 * SECOND_NS,
+        () -> node.setFenced(true));
+    shard.scheduler.runFor(10 * SECOND_NS);
+
+    assertThat(node.isFenced()).isFalse();
+    assertThat(shard.getReplica(cluster.getMachine(3)).isLeader()).isTrue();
   }
 
   private Machine addNode() {

@@ -1,0 +1,7 @@
+# A fenced node refused a valid bookmark with a final error
+
+- Found by: a random recovery script on real processes.
+- Showed as: `INVALID_ARGUMENT` for a new bookmark, from a lost node that had returned with its disk.
+- Cause: Only its replicas had stopped, so it still validated requests against its old plan.
+- Fix: A fenced node answers `UNAVAILABLE` to every unary request except `Status`.
+- Test: `FenceTest.lostMajorityThatReturnsServesNothingAndKeepsItsLogs`.
