@@ -17,3 +17,6 @@ First attempt: wait in the shard for half of the request's timeout. The coordina
 The shard now answers within 750 ms, and the coordinator repeats the call, as it does for a vertex that is being deleted.
 
 An erasure that 0.3.0 left running with an unknown bound has the bound 2^63-1, and so deletes every edge from that shard that its scan meets.
+
+With the wait for other shards disabled, `ErasureChecker` fired in none of 400 random seeds: a client must have seen the out half while its mirror is delayed, and then
+erase that target. So the scripted `ErasureCoverageTest` is what guards this rule.
