@@ -25,7 +25,7 @@ public record PeerHello(
    * Must rise whenever a node can send a message, log entry or snapshot that older nodes cannot
    * read.
    */
-  private static final int PROTOCOL_VERSION = 7;
+  private static final int PROTOCOL_VERSION = 8;
 
   /** What a connection carries. The ordinals are part of the protocol. */
   public enum Purpose {
