@@ -46,3 +46,5 @@ Its operator overrode only replicas that had seen the last override, never the m
 It now does all three. Three of the bugs need a crash inside a window of about one fsync, together with
 uncommitted entries on the overriding replica; no random run has been seen to reach them. `OverrideDurabilityTest` holds that
 window open by stalling a node's WAL syncs or its background tasks.
+
+This protocol was later replaced by [a fence and a rebuild](fence-and-rebuild.md).
