@@ -2,10 +2,12 @@ package io.raftgraph.raft;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * Campaigns and votes. A campaign is a pre-vote, which changes no persistent state, and then a
- * vote. Either is won with a majority of current voters, or with all voters.
+ * vote. Either is won with a majority of current voters, or with all voters unless a majority of
+ * them has lost its disks.
  *
  * <p>Followers notice a leader's crash at the same instant. So that they do not split the vote, a
  * pre-candidate supports another only if that has a higher priority, and then withdraws. Every
@@ -18,13 +20,15 @@ final class Election {
     VOTE
   }
 
+  private record Grant(boolean isCurrent, boolean isJoining) {}
+
   private static final int MAX_TERM_INCREMENT = 1 << 16;
 
   private final ReplicaState state;
   private final Recovery recovery;
 
-  /** Whether each voter that supports this phase is current. */
-  private final Map<Integer, Boolean> grants = new HashMap<>();
+  /** The voters that support this phase. */
+  private final Map<Integer, Grant> grants = new HashMap<>();
 
   /** By candidate, the last index at which this phase repeated its request. */
   private final Map<Integer, Long> repeatedIndexes = new HashMap<>();
@@ -190,7 +194,7 @@ final class Election {
     if (phase == (reply.preVote() ? Phase.PRE_VOTE : Phase.VOTE)
         && reply.requestTerm() == state.term()
         && reply.granted()) {
-      grants.put(voterId, reply.current());
+      grants.put(voterId, new Grant(reply.current(), reply.joining()));
     }
   }
 
@@ -198,19 +202,31 @@ final class Election {
     phase = newPhase;
     grants.clear();
     repeatedIndexes.clear();
-    grants.put(state.nodeId, state.isCurrent());
+    grants.put(state.nodeId, new Grant(state.isCurrent(), state.isJoining()));
     resetTimer();
     sendRequests();
   }
 
+  /**
+   * An emptied majority may have held the only copies of a committed entry. Only a rebuild, which
+   * starts a new history, can continue such a group. The exception is the first election, in which
+   * the nodes that have missed the founding are empty.
+   */
   private boolean hasEnoughGrants() {
-    Configuration configuration = state.configuration();
-    return configuration.hasQuorum(id -> grants.getOrDefault(id, false))
-        || grants.keySet().containsAll(configuration.voters());
+    return hasQuorumOf(Grant::isCurrent)
+        || (grants.keySet().containsAll(state.configuration().voters())
+            && (state.isFounding() || !hasQuorumOf(Grant::isJoining)));
+  }
+
+  private boolean hasQuorumOf(Predicate<Grant> isCounted) {
+    return state
+        .configuration()
+        .hasQuorum(id -> grants.containsKey(id) && isCounted.test(grants.get(id)));
   }
 
   private void sendReply(int nodeId, boolean preVote, long requestTerm, boolean granted) {
     state.sendMessage(
-        nodeId, new Message.VoteReply(preVote, requestTerm, granted, state.isCurrent()));
+        nodeId,
+        new Message.VoteReply(preVote, requestTerm, granted, state.isCurrent(), state.isJoining()));
   }
 }

@@ -14,8 +14,10 @@ public sealed interface Message {
    * Answers a {@link VoteRequest} that was sent in {@code requestTerm}.
    *
    * @param current false if the vote counts only in a unanimous election
+   * @param joining whether the voter started empty and has not yet been current
    */
-  record VoteReply(boolean preVote, long requestTerm, boolean granted, boolean current)
+  record VoteReply(
+      boolean preVote, long requestTerm, boolean granted, boolean current, boolean joining)
       implements Message {}
 
   /**

@@ -102,6 +102,17 @@ class RecoveryTest {
   }
 
   @Test
+  void emptiedMajorityDoesNotElectALaggingReplica() {
+    cluster.isolateReplica(3);
+    cluster.proposeEntries(1, 1);
+    List.of(1, 2).forEach(cluster::startWithEmptyDisk);
+    cluster.healNetwork();
+    cluster.runFor(10_000);
+
+    assertThat(cluster.getLeaderIds()).isEmpty();
+  }
+
+  @Test
   void groupThatLostEveryDiskDoesNotRestartEmpty() {
     List.of(1, 2, 3).forEach(cluster::startWithEmptyDisk);
     cluster.runFor(10_000);

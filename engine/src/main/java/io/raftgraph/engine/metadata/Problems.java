@@ -40,7 +40,7 @@ final class Problems {
         Problem.Severity.CRITICAL,
         shard -> shard.getLeader() == 0 && hasRole(shard, ReplicaStatus.Role.RECOVERING),
         "no leader, and a replica that was rebooted or lost data waits for all other replicas",
-        "Restart the unreachable nodes. If they are permanently lost, `raftgraph admin force-leader` rebuilds the shard from its best remaining replica, and loses the saved writes that this lacks.");
+        "Restart the unreachable nodes. If they or most of the shard's disks are permanently lost, `raftgraph admin force-leader` rebuilds the shard from its best remaining replica, and loses the saved writes that this lacks.");
     if (status.getMetadataGroup().getLeader() == 0) {
       problems.add(
           createProblem(

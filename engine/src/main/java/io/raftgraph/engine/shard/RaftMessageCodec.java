@@ -85,7 +85,8 @@ public final class RaftMessageCodec {
               .writeBoolean(reply.preVote())
               .writeVarint(reply.requestTerm())
               .writeBoolean(reply.granted())
-              .writeBoolean(reply.current());
+              .writeBoolean(reply.current())
+              .writeBoolean(reply.joining());
       case Message.RepairRequest request ->
           writer
               .writeByte(REPAIR_REQUEST)
@@ -144,6 +145,7 @@ public final class RaftMessageCodec {
           new Message.VoteReply(
               reader.readBoolean(),
               reader.readVarint(),
+              reader.readBoolean(),
               reader.readBoolean(),
               reader.readBoolean());
       case REPAIR_REQUEST ->

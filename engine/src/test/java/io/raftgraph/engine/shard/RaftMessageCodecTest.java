@@ -31,8 +31,8 @@ class RaftMessageCodecTest {
     return List.of(
         new Message.Hello(),
         new Message.VoteRequest(true, 1, 2),
-        new Message.VoteReply(true, 3, false, false),
-        new Message.VoteReply(false, 3, true, false),
+        new Message.VoteReply(true, 3, false, true, false),
+        new Message.VoteReply(false, 3, true, false, true),
         new Message.Append(1, 2, 3, entries, 4, 5, 6, 7, true, false, 8, 9),
         new Message.Append(1, 2, 3, List.of(), 4, 5, 6, 7, false, true, 8, 9),
         new Message.AppendReply(1, Message.AppendStatus.REPAIRING, 2, 3, true, 4, 5),

@@ -80,6 +80,7 @@ class RepairTransferTest {
   @Test
   void incompleteSnapshotIsServedToAnotherReceiverAndBudgetsBoundTheRate() {
     startCluster(
+        5,
         Map.of(
             "repair.rate",
             "1MiB",
@@ -112,7 +113,7 @@ class RepairTransferTest {
   }
 
   private Replica repairReplica() {
-    startCluster(Map.of("repair.chunk.size", "64B"));
+    startCluster(3, Map.of("repair.chunk.size", "64B"));
     cluster.crashNode(cluster.getMachine(3), 5 * SECOND_NS);
     writeVertices("account", VERTEX_COUNT, 0);
     runUntil(
@@ -123,14 +124,15 @@ class RepairTransferTest {
     return getReplica(3);
   }
 
-  private void startCluster(Map<String, String> extraSettings) {
+  private void startCluster(int replicaCount, Map<String, String> extraSettings) {
     Map<String, String> settings = new TreeMap<>(extraSettings);
     settings.putAll(Map.of("raft.tail.size", "1KiB", "raft.replay.entries", "4"));
     long delayNs = 100 * Scheduler.MICROSECOND_NS;
     cluster =
         new SimulatedCluster(
             scheduler,
-            new Profile(3, 1, 3, 0, 0, delayNs, delayNs, 0, List.of(), settings),
+            new Profile(
+                replicaCount, 1, replicaCount, 0, 0, delayNs, delayNs, 0, List.of(), settings),
             new Coverage());
     scheduler.runFor(SECOND_NS);
   }

@@ -65,6 +65,27 @@ class ShardRebuildTest {
   }
 
   @Test
+  void majorityThatReturnsEmptyWaitsForTheRebuild() {
+    stopSurvivor();
+    putEdges("kept", "value");
+    List<String> expectedHalves = listHalves(0);
+    loseMajority();
+    for (int nodeId : nodes.subList(0, 2)) {
+      Machine machine = cluster.cluster.getMachine(nodeId);
+      ScriptedShard.wipeNode(cluster.cluster, machine);
+      machine.downUntilNs = 0;
+    }
+    cluster.runFor(Duration.ofSeconds(20));
+    assertThat(cluster.findLeader(0)).isEmpty();
+
+    assertThat(cluster.forceLeader(survivor).getMembersList()).hasSize(5);
+
+    assertThat(listHalves(0)).isEqualTo(expectedHalves);
+    cluster.runUntil(() -> Convergence.findUnmetConditions(cluster.cluster).isEmpty());
+    checkHalves();
+  }
+
+  @Test
   void erasureInTheIntactShardSurvivesAndRecreatesNoVertex() {
     putEdges("erased", "secret");
     stopSurvivor();
