@@ -35,8 +35,10 @@ public record ResumeToken(
     long catchUpPinId,
     long run) {
   private static final int FORMAT_VERSION = 1;
-  private static final int HAS_CURSOR = 1;
-  private static final int HAS_RUN = 2;
+
+  /** Precedes a run in the last field. A cursor begins with a pin id, which is never 0. */
+  private static final ByteString RUN_MARKER = ByteString.copyFrom(new byte[Long.BYTES]);
+
   private static final int MIN_BYTES = 19;
   private static final int MAX_CHARACTERS = 6000;
 
@@ -125,17 +127,21 @@ public record ResumeToken(
   /** Writes the fields without version and checksum, for use inside another message. */
   public void writeTo(WireWriter writer) {
     writer.writeLong(historyId).writeVarint(shard).writeVarint(index).writeVarint(term);
-    int cursorFlag = snapshotCursor != null || catchUpPinId != 0 ? HAS_CURSOR : 0;
-    writer.writeVarint(sequence).writeByte(cursorFlag | (run == 0 ? 0 : HAS_RUN));
-    if (run != 0) {
-      writer.writeVarint(run);
-    }
-    if (snapshotCursor != null) {
-      writer.writeBytes(snapshotCursor.toByteArray());
-    } else if (catchUpPinId != 0) {
-      // Every cursor is longer. Clients of release 0.2.0 decode tokens, and accept this as a
-      // cursor.
-      writer.writeBytes(new WireWriter(Long.BYTES).writeLong(catchUpPinId).toByteArray());
+    // Java clients of earlier releases decode tokens, and accept any last field as a cursor.
+    boolean hasLastField = run != 0 || snapshotCursor != null || catchUpPinId != 0;
+    writer.writeVarint(sequence).writeBoolean(hasLastField);
+    if (hasLastField) {
+      WireWriter field = new WireWriter(32);
+      if (run != 0) {
+        field.writeRaw(RUN_MARKER.toByteArray()).writeVarint(run);
+      }
+      if (snapshotCursor != null) {
+        field.writeRaw(snapshotCursor.toByteArray());
+      } else if (catchUpPinId != 0) {
+        // Every cursor is longer.
+        field.writeLong(catchUpPinId);
+      }
+      writer.writeBytes(field.toByteArray());
     }
   }
 
@@ -148,9 +154,14 @@ public record ResumeToken(
     if ((index | term | sequence) < 0) {
       throw new MalformedDataException("index, term or sequence is negative");
     }
-    int flags = reader.readByte();
-    long run = (flags & HAS_RUN) == 0 ? 0 : reader.readVarint();
-    ByteString cursor = (flags & HAS_CURSOR) != 0 ? ByteString.copyFrom(reader.readBytes()) : null;
+    ByteString cursor = reader.readBoolean() ? ByteString.copyFrom(reader.readBytes()) : null;
+    long run = 0;
+    if (cursor != null && cursor.startsWith(RUN_MARKER)) {
+      WireReader field = new WireReader(cursor.toByteArray());
+      field.skip(RUN_MARKER.size());
+      run = field.readVarint();
+      cursor = field.hasRemaining() ? cursor.substring(field.position()) : null;
+    }
     if (cursor != null && cursor.size() == Long.BYTES) {
       long pinId = new WireReader(cursor.toByteArray()).readLong();
       return new ResumeToken(historyId, shard, index, term, sequence, null, pinId, run);

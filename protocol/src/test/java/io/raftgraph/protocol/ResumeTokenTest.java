@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.protocol.wire.WireWriter;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class ResumeTokenTest {
@@ -16,6 +19,26 @@ class ResumeTokenTest {
     for (ResumeToken token :
         List.of(TOKEN, inSnapshot, inSnapshot.withRun(300), TOKEN.withRun(1).withCatchUpPin(5))) {
       assertThat(token.encode()).matches("[A-Za-z0-9_-]+");
+      assertThat(ResumeToken.decode(token.encode())).isEqualTo(token);
+    }
+  }
+
+  @Test
+  void runKeepsTheLayoutThatClientsOfEarlierReleasesDecode() {
+    ResumeToken inRun = TOKEN.withRun(300);
+    for (ResumeToken token :
+        List.of(
+            inRun,
+            inRun.withCatchUpPin(5),
+            inRun.withSnapshotCursor(ByteString.copyFromUtf8("row")))) {
+      WireWriter output = new WireWriter();
+      token.writeTo(output);
+      WireReader input = new WireReader(output.toByteArray());
+      input.readLong();
+      assertThat(LongStream.generate(input::readVarint).limit(5))
+          .containsExactly(63L, 812L, 3L, 4409L, 1L);
+      input.readBytes();
+      assertThat(input.hasRemaining()).isFalse();
       assertThat(ResumeToken.decode(token.encode())).isEqualTo(token);
     }
   }
