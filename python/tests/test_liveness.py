@@ -12,7 +12,7 @@ import grpc
 import pytest
 from local_cluster import SHARD_COUNT, read_batches, wait_until, write_vertices
 
-from raftgraph import Client, IncompleteWriteError, RaftGraphError, put_vertex
+from raftgraph import AsyncClient, Client, IncompleteWriteError, RaftGraphError, put_vertex
 from raftgraph._batching import BatchStream
 from raftgraph._routing import Router
 
@@ -142,3 +142,14 @@ def test_retry_request_has_a_time(cluster, monkeypatch, reported_time_ms, expect
         ):
             client.write(**write)
     assert failure.value.retry_request["first_attempt_time_ms"] == expected_time_ms
+
+
+def test_closed_event_loops_cause_no_logged_error(cluster, caplog):
+    async def read_vertex():
+        async with AsyncClient(cluster.get_addresses()) as client:
+            await client.get(vertex=("account", "closed"))
+
+    for _ in range(50):
+        asyncio.run(read_vertex())
+
+    assert caplog.messages == []

@@ -1,7 +1,6 @@
 """The blocking interface, which runs the asyncio implementation on a shared background thread."""
 
 import asyncio
-import logging
 import os
 import threading
 from collections.abc import Coroutine, Mapping, Sequence
@@ -48,21 +47,10 @@ class _LoopThread:
         with self._lock:
             if self._loop is None:
                 self._process_id = os.getpid()
-                logging.getLogger("asyncio").addFilter(
-                    lambda record: not _is_spurious_wakeup(record)
-                )
                 loop = asyncio.new_event_loop()
                 threading.Thread(target=loop.run_forever, name="raftgraph", daemon=True).start()
                 self._loop = loop
             return self._loop
-
-
-def _is_spurious_wakeup(record: logging.LogRecord) -> bool:
-    """grpcio wakes all its event loops through one socket. One loop reads the byte and handles the
-    events of all; each other one logs a BlockingIOError.
-    """
-    is_empty_read = isinstance(record.exc_info, tuple) and record.exc_info[0] is BlockingIOError
-    return is_empty_read and "PollerCompletionQueue._handle_events" in record.getMessage()
 
 
 _THREAD = _LoopThread()

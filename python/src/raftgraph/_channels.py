@@ -1,5 +1,6 @@
 """gRPC channels with the client's credentials, and the conversion of their errors."""
 
+import logging
 import os
 import re
 from collections import Counter
@@ -43,6 +44,7 @@ class Channels:
     """Opens a connection for each stream, and pools those of unary calls until one fails."""
 
     def __init__(self, options: ClientOptions) -> None:
+        logging.getLogger("asyncio").addFilter(_is_relevant_record)
         self._credentials = options.get("credentials")
         if (path := options.get("trusted_certificates")) is not None:
             if self._credentials:
@@ -148,6 +150,17 @@ class Channels:
         for channel in channels:
             if self._call_counts[channel] == 0:
                 await channel.close()
+
+
+def _is_relevant_record(record: logging.LogRecord) -> bool:
+    """Drops two harmless errors of the completion queue that all event loops of grpcio share.
+
+    It wakes the loops through one socket, so all but one get a BlockingIOError. A cancelled call
+    completes later, which grpcio has no API to await, and its loop may have closed by then.
+    """
+    error = record.exc_info[1] if isinstance(record.exc_info, tuple) else None
+    is_harmless = isinstance(error, BlockingIOError) or str(error) == "Event loop is closed"
+    return not (is_harmless and "PollerCompletionQueue._handle_events" in record.getMessage())
 
 
 def convert_failure(failure: grpc.aio.AioRpcError, address: str) -> RaftGraphError:
