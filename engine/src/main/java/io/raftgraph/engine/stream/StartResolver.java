@@ -136,17 +136,25 @@ record StartResolver(
 
   /**
    * A group's first position is saved before any change is delivered. Another subscription with the
-   * same epoch may have saved one meanwhile, which then applies.
+   * same epoch may have saved one meanwhile, which then applies. A member discards its state at the
+   * start of a snapshot, so each delivery of that start begins a run.
    */
   private void resolveGroupPosition(
       SubscribeRequest claim, SubscribeRequest position, Consumer<ResumeToken> onResolved) {
+    GroupPositionCalls calls = createPositionCalls(claim);
+    Consumer<ResumeToken> onSaved =
+        token -> {
+          if (token.isInSnapshot() && SnapshotCursor.decode(token).isAtStart()) {
+            calls.sendToken(GroupPositions.Command.BEGIN_RUN, token, onResolved);
+          } else {
+            onResolved.accept(token);
+          }
+        };
     resolveStartField(
         position,
         position.getToken().isEmpty()
-            ? token ->
-                createPositionCalls(claim)
-                    .sendToken(GroupPositions.Command.INITIALIZE, token, onResolved)
-            : onResolved);
+            ? token -> calls.sendToken(GroupPositions.Command.INITIALIZE, token, onSaved)
+            : onSaved);
   }
 
   /**

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.raftgraph.protocol.v1.DeleteGroupRequest;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ResetGroupRequest;
+import io.raftgraph.protocol.v1.StreamBatch;
 import io.raftgraph.protocol.v1.SubscribeRequest;
 import io.raftgraph.protocol.v1.SubscribeRequest.From;
 import java.util.Map;
@@ -108,6 +109,22 @@ class GroupRunTest {
     streams.putVertex("next");
 
     assertThat(getKeys(streams.readToEnd(claim))).containsExactly("next");
+  }
+
+  @Test
+  void lateAcknowledgementSkipsNoRowOfARepeatedSnapshot() {
+    SubscribeRequest.Builder claim = joinGroup("old", From.SNAPSHOT);
+    String lateToken = streams.readToEnd(claim).getToken();
+    StreamBatch repeatedBegin = streams.readToEnd(claim).batches.getFirst();
+    assertThat(repeatedBegin.getType()).isEqualTo(StreamBatch.Type.SNAPSHOT_BEGIN);
+
+    streams.acknowledgeToken(claim, repeatedBegin.getToken());
+    streams.acknowledgeToken(claim, lateToken);
+    streams.leaveGroup(GROUP, "old");
+
+    assertThat(streams.readToEnd(joinGroup("new", From.SNAPSHOT)).batches)
+        .flatMap(StreamBatch::getRowsList)
+        .hasSize(1);
   }
 
   private SubscribeRequest.Builder joinGroup(String member, From from) {
