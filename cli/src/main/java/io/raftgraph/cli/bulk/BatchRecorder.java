@@ -51,7 +51,8 @@ record BatchRecorder(RaftGraphClient client, @Nullable String batch) {
         the label %s %s, and rows without a key do not show whether they are stored. Nothing was written.
           If all rows are new edges, add --batch with a new name, such as today's date.
           If the files overlap an earlier import, add --batch with its name; equal rows are then stored once.
-          That name is %s if the import had no --batch, or %s if release 0.2.0 or 0.3.0 ran it."""
+          That name is %s if the import had no --batch, or %s if release 0.2.0 or 0.3.0 ran it.
+          Every batch doubles the rows that release 0.1.0 imported or --equal-values matched, so delete those edges first."""
         .formatted(
             quoteText(label),
             batches.isEmpty()

@@ -2,6 +2,7 @@ package io.raftgraph.cli.bulk;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Base64;
 import java.util.Collections;
@@ -77,8 +78,9 @@ final class DerivedKeys implements AutoCloseable {
     return HASHER.hashLongLongToLong(pathHash, rowHash);
   }
 
-  static long hashPath(InputFile file) {
-    return HASHER.hashCharsToLong(file.path().toAbsolutePath().normalize().toString());
+  /** Follows symbolic links, because one such as {@code latest.csv} names a new file each day. */
+  static long hashPath(InputFile file) throws IOException {
+    return HASHER.hashCharsToLong(file.path().toRealPath().toString());
   }
 
   /** Counts the next row of the import. */

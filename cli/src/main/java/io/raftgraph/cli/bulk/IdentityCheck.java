@@ -6,7 +6,6 @@ import com.google.common.base.CharMatcher;
 import io.raftgraph.cli.common.CommandException;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -82,46 +81,24 @@ final class IdentityCheck {
   private static final Pattern DAMAGED_NUMBER =
       Pattern.compile(
           "[+-]?\\d++(?:(?<scientific>(?:[.,]\\d++[eE][+-]?|[eE][+-])\\d++)|(?<decimal>[.,]0++)|(?:,\\d{3})++(?:\\.0++)?)"
-              + "|(?<masked>[\\d -]*+(?:[*Xx\u2022]{4,}+[ -]?)++\\d++|###++)");
+              + "|(?<masked>(?=\\D*+\\d)[\\d -]*+(?:[Xx][ -]?){4,}+[\\d -]*+|###++)");
+
+  /** Unlike X, these mask any text, as in {@code j***@example.com}. */
+  private static final String ASTERISK_MASK = "***";
+
+  private static final String BULLET_MASK = "\u2022\u2022\u2022";
+  private static final String MASKED_PROBLEM =
+      "is masked, so different keys may look alike; export the complete keys or tokens for them";
 
   private static final Pattern TOTAL = Pattern.compile("(?i)((grand )?totals?|sum):?");
   private static final CharMatcher DIGITS = CharMatcher.inRange('0', '9');
   private static final char REPLACEMENT_CHARACTER = '\uFFFD';
-
-  /** A spreadsheet replaces the later digits of an integer with zeros. */
-  private static final int SPREADSHEET_DIGIT_COUNT = 15;
-
-  private static final int MIN_ROUNDED_KEY_COUNT = 2;
 
   private final TableLayout layout;
   private final ValueParser parser;
   private final List<Column> keyColumns;
   private final @Nullable Column labelColumn;
   private final List<Column> checkedColumns;
-
-  /**
-   * The integer keys with more than {@link #SPREADSHEET_DIGIT_COUNT} digits in consecutive rows.
-   */
-  static final class LongKeys {
-    /** The first lines of up to {@link #MIN_ROUNDED_KEY_COUNT} keys that end with 0. */
-    private final Map<String, Long> linesByRoundKey = new LinkedHashMap<>();
-
-    private boolean hasOtherKey;
-
-    private void addKey(String key, long line) {
-      if (!key.endsWith("0")) {
-        hasOtherKey = true;
-      } else if (linesByRoundKey.size() < MIN_ROUNDED_KEY_COUNT) {
-        linesByRoundKey.putIfAbsent(key, line);
-      }
-    }
-
-    LongKeys addLaterRows(LongKeys later) {
-      hasOtherKey |= later.hasOtherKey;
-      later.linesByRoundKey.forEach(this::addKey);
-      return this;
-    }
-  }
 
   IdentityCheck(TableLayout layout, ValueParser parser, List<String> verbatimNames) {
     this.layout = layout;
@@ -147,7 +124,8 @@ final class IdentityCheck {
         String text = column.readText(row);
         if (!DIGITS.matchesAllOf(text)) {
           checkText(row, column, text, number);
-        } else if (text.length() > SPREADSHEET_DIGIT_COUNT) {
+        }
+        if (LongKeys.isLongKey(text)) {
           longKeys.computeIfAbsent(column, _ -> new LongKeys()).addKey(text, row.line());
         }
       }
@@ -158,19 +136,17 @@ final class IdentityCheck {
     return longKeys;
   }
 
-  /** Throws if all long keys of a column end with 0. {@code longKeys} covers the whole table. */
+  /** Throws if a column has a rounded key. {@code longKeys} covers the whole table. */
   void checkLongKeys(Map<Column, LongKeys> longKeys) {
     for (Column column : keyColumns) {
       LongKeys keys = longKeys.get(column);
-      if (keys != null
-          && !keys.hasOtherKey
-          && keys.linesByRoundKey.size() == MIN_ROUNDED_KEY_COUNT) {
-        Map.Entry<String, Long> first = keys.linesByRoundKey.entrySet().iterator().next();
+      LongKeys.Key rounded = keys == null ? null : keys.findRoundedKey();
+      if (rounded != null) {
         throw createRefusal(
-            first.getValue(),
+            rounded.line(),
             column,
-            first.getKey(),
-            "ends with 0, as do all its keys of more than 15 digits, so a spreadsheet has probably rounded them; export the column as text");
+            rounded.text(),
+            "has more than 15 digits, ends with 0 and is no valid card number, so a spreadsheet has probably rounded it; export the column as text");
       }
     }
   }
@@ -248,6 +224,9 @@ final class IdentityCheck {
         !row.types().isEmpty()
             && row.types().get(column.index()) == FieldType.DOUBLE
             && (text.contains("e") || text.contains("E"));
+    if (text.contains(ASTERISK_MASK) || text.contains(BULLET_MASK)) {
+      return MASKED_PROBLEM;
+    }
     if (!isJsonExponent && !number.reset(stripped).matches()) {
       return null;
     }
@@ -255,7 +234,7 @@ final class IdentityCheck {
       return "is in scientific notation, which rounds different keys to one; export the column as text";
     }
     return number.group("masked") != null
-        ? "is masked, so different keys may look alike; export the complete keys or tokens for them"
+        ? MASKED_PROBLEM
         : "has %s, and so differs from the plain integer; export the column as text"
             .formatted(number.group("decimal") != null ? "a decimal point" : "digit grouping");
   }

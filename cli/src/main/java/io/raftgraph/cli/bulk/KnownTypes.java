@@ -1,5 +1,8 @@
 package io.raftgraph.cli.bulk;
 
+import com.google.common.base.Utf8;
+import com.google.common.collect.Lists;
+import io.raftgraph.protocol.Limits;
 import io.raftgraph.protocol.v1.Mutation;
 import io.raftgraph.protocol.v1.Property;
 import io.raftgraph.protocol.v1.VertexId;
@@ -38,23 +41,41 @@ final class KnownTypes {
   }
 
   /**
-   * Adds the types in a sample of the stored elements, until each of {@code properties} has one.
-   * Edges are first sought at {@code endpoints}.
+   * Adds the stored type of each of {@code properties} that has none yet. The search covers all
+   * vertices, but only a sample of the edges, starting with those at {@code endpoints}.
    */
-  void sampleStoredTypes(ElementLabel label, List<String> properties, List<VertexId> endpoints) {
-    // The conversion rejects the rows that have a longer label.
-    if (graph == null || !StoredGraph.isValidLabel(label.name) || hasAllTypes(label, properties)) {
+  void loadStoredTypes(ElementLabel label, List<String> properties, List<VertexId> endpoints) {
+    // The conversion rejects the rows that have a longer label or name.
+    if (graph == null || !StoredGraph.isValidLabel(label.name)) {
       return;
     }
-    (label.isEdge
-            ? graph.sampleEdgeProperties(label.name, endpoints)
-            : graph.sampleVertexProperties(label.name))
-        .takeWhile(_ -> !hasAllTypes(label, properties))
-        .forEach(stored -> addTypes(label, stored));
+    List<String> validNames =
+        properties.stream()
+            .filter(
+                name ->
+                    !name.isEmpty() && Utf8.encodedLength(name) <= Limits.MAX_PROPERTY_NAME_BYTES)
+            .toList();
+    for (List<String> names : Lists.partition(validNames, StoredGraph.MAX_NAMES_PER_READ)) {
+      while (loadNextType(graph, label, names, endpoints)) {
+        // The elements with one property may have filled the page.
+      }
+    }
   }
 
-  private boolean hasAllTypes(ElementLabel label, List<String> properties) {
-    return properties.stream().noneMatch(name -> getTypes(label, name).isEmpty());
+  /** Returns whether one more of {@code properties} has got a type. */
+  private boolean loadNextType(
+      StoredGraph graph, ElementLabel label, List<String> properties, List<VertexId> endpoints) {
+    List<String> names =
+        properties.stream().filter(name -> getTypes(label, name).isEmpty()).toList();
+    if (names.isEmpty()) {
+      return false;
+    }
+    List<Property> stored =
+        label.isEdge
+            ? graph.findEdgeProperties(label.name, names, endpoints)
+            : graph.findVertexProperties(label.name, names);
+    addTypes(label, stored);
+    return !stored.isEmpty();
   }
 
   void addTypes(ElementLabel label, List<Property> properties) {

@@ -1,5 +1,6 @@
 package io.raftgraph.cli.bulk;
 
+import com.google.common.base.Throwables;
 import com.google.common.base.Utf8;
 import io.raftgraph.client.Elements;
 import io.raftgraph.client.RaftGraphClient;
@@ -8,9 +9,12 @@ import io.raftgraph.client.stream.ChangeEvent;
 import io.raftgraph.client.stream.ChangeHandler;
 import io.raftgraph.client.stream.StartPosition;
 import io.raftgraph.protocol.Limits;
+import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.Change;
 import io.raftgraph.protocol.v1.Direction;
 import io.raftgraph.protocol.v1.Edge;
+import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.v1.Filter;
 import io.raftgraph.protocol.v1.GetRequest;
 import io.raftgraph.protocol.v1.GetResponse;
 import io.raftgraph.protocol.v1.Property;
@@ -20,6 +24,7 @@ import io.raftgraph.protocol.v1.ScanVerticesResponse;
 import io.raftgraph.protocol.v1.SnapshotRow;
 import io.raftgraph.protocol.v1.Step;
 import io.raftgraph.protocol.v1.TraverseRequest;
+import io.raftgraph.protocol.v1.TraverseResponse;
 import io.raftgraph.protocol.v1.Vertex;
 import io.raftgraph.protocol.v1.VertexId;
 import java.time.Duration;
@@ -34,9 +39,13 @@ import java.util.stream.Stream;
 
 /** The reads with which an import compares its files with the cluster's data. */
 final class StoredGraph {
+  /** Keeps a filter with the longest names within the server's limit of 64 KiB. */
+  static final int MAX_NAMES_PER_READ = 48;
+
   private static final int MAX_CONCURRENT_READS = 64;
   private static final int SAMPLED_VERTEX_COUNT = 256;
   private static final int SAMPLED_EDGES_PER_VERTEX = 4;
+  private static final int MAX_EXAMINED_EDGES_PER_VERTEX = 100_000;
 
   private final RaftGraphClient client;
   private final Duration timeout;
@@ -50,17 +59,26 @@ final class StoredGraph {
     return !label.isEmpty() && Utf8.encodedLength(label) <= Limits.MAX_LABEL_BYTES;
   }
 
-  /** Returns the properties of the first vertices with {@code label}. */
-  Stream<List<Property>> sampleVertexProperties(String label) {
-    return sampleVertices(ScanVerticesRequest.newBuilder().setLabel(label))
-        .map(vertex -> vertex.getProperties().getPropertiesList());
+  /** Returns values of {@code names} from the first vertices with {@code label} that have any. */
+  List<Property> findVertexProperties(String label, List<String> names) {
+    return scanPages(
+            ScanVerticesRequest.newBuilder()
+                .setLabel(label)
+                .setFilter(createExistenceFilter(names))
+                .addAllProperties(names))
+        .filter(vertices -> !vertices.isEmpty())
+        .findFirst()
+        .orElse(List.of())
+        .stream()
+        .flatMap(vertex -> vertex.getProperties().getPropertiesList().stream())
+        .toList();
   }
 
   /**
-   * Returns the properties of the newest edges with {@code label} at {@code endpoints}, and then at
-   * the first vertices of the graph.
+   * Returns values of {@code names} from the first edges with {@code label} that have any. The
+   * search covers {@code endpoints}, and then the first vertices of the graph.
    */
-  Stream<List<Property>> sampleEdgeProperties(String label, List<VertexId> endpoints) {
+  List<Property> findEdgeProperties(String label, List<String> names, List<VertexId> endpoints) {
     Stream<VertexId> vertices =
         Stream.concat(
             endpoints.stream()
@@ -68,25 +86,52 @@ final class StoredGraph {
                     id ->
                         isValidLabel(id.getLabel())
                             && Utf8.encodedLength(id.getKey()) <= Limits.MAX_KEY_BYTES),
-            sampleVertices(ScanVerticesRequest.newBuilder().setAllLabels(true))
+            scanPages(ScanVerticesRequest.newBuilder().setAllLabels(true))
+                .flatMap(List::stream)
+                .limit(SAMPLED_VERTEX_COUNT)
                 .map(vertex -> Elements.createVertexId(vertex.getLabel(), vertex.getKey())));
     Step step =
         Step.newBuilder()
             .addLabels(label)
             .setDirection(Direction.BOTH)
+            .setEdgeFilter(createExistenceFilter(names))
             .setLimit(SAMPLED_EDGES_PER_VERTEX)
             .build();
-    return runConcurrently(
-            vertices,
-            vertex ->
-                client.traverseAsync(
-                    TraverseRequest.newBuilder()
-                        .addStart(vertex)
-                        .addSteps(step)
-                        .setResult(TraverseRequest.Result.EDGES)
-                        .build()))
-        .flatMap(response -> response.getEdgesList().stream())
-        .map(Edge::getPropertiesList);
+    return runConcurrently(vertices, vertex -> readEdges(vertex, step, names))
+        .filter(edges -> !edges.isEmpty())
+        .findFirst()
+        .orElse(List.of())
+        .stream()
+        .flatMap(edge -> edge.getPropertiesList().stream())
+        .toList();
+  }
+
+  /** Returns no edges if the read exceeds its work budget. */
+  private CompletableFuture<List<Edge>> readEdges(VertexId vertex, Step step, List<String> names) {
+    return client
+        .traverseAsync(
+            TraverseRequest.newBuilder()
+                .addStart(vertex)
+                .addSteps(step)
+                .setResult(TraverseRequest.Result.EDGES)
+                .addAllEdgeProperties(names)
+                .setMaxEdgesExamined(MAX_EXAMINED_EDGES_PER_VERTEX)
+                .build())
+        .thenApply(TraverseResponse::getEdgesList)
+        .exceptionallyCompose(
+            failure ->
+                Throwables.getRootCause(failure) instanceof RaftGraphException error
+                        && error.getCode() == ErrorCode.LIMIT_EXCEEDED
+                    ? CompletableFuture.completedFuture(List.of())
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  /** Matches the elements that have any of {@code names}. */
+  private static Filter createExistenceFilter(List<String> names) {
+    Filter.Builder filter = Filter.newBuilder();
+    names.forEach(
+        name -> filter.getOrBuilder().addFiltersBuilder().setProperty(name).setExists(true));
+    return filter.build();
   }
 
   /** Returns whether each of {@code edges} is stored, reading as the result is consumed. */
@@ -106,7 +151,8 @@ final class StoredGraph {
             .build());
   }
 
-  private Stream<Vertex> sampleVertices(ScanVerticesRequest.Builder request) {
+  /** Scans as the result is consumed. */
+  private Stream<List<Vertex>> scanPages(ScanVerticesRequest.Builder request) {
     request.setPageSize(SAMPLED_VERTEX_COUNT);
     return Stream.iterate(
             Optional.of(client.scanVertices(request.build())),
@@ -118,8 +164,7 @@ final class StoredGraph {
                         page ->
                             client.scanVertices(
                                 request.setPageToken(page.getNextPageToken()).build())))
-        .flatMap(page -> page.orElseThrow().getVerticesList().stream())
-        .limit(SAMPLED_VERTEX_COUNT);
+        .map(page -> page.orElseThrow().getVerticesList());
   }
 
   /** Passes every stored vertex to {@code consumer}, one at a time. */

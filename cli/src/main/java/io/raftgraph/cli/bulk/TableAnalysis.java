@@ -3,6 +3,7 @@ package io.raftgraph.cli.bulk;
 import static io.raftgraph.cli.bulk.InvalidRowException.quoteText;
 
 import io.raftgraph.protocol.v1.VertexId;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class TableAnalysis {
   private final TableLayout layout;
   private final InputFile file;
+  private final long pathHash;
   private final ImportIndexes indexes;
   private final long firstRowId;
   private final ValueParser parser;
@@ -36,7 +38,7 @@ final class TableAnalysis {
   private @Nullable Column timestamp;
   private long rowCount;
   private final IdentityCheck identities;
-  private final Map<Column, IdentityCheck.LongKeys> longKeys = new HashMap<>();
+  private final Map<Column, LongKeys> longKeys = new HashMap<>();
 
   /** The indexes of the columns in which a row with the label has a value. */
   private final Map<String, BitSet> columnsByLabel = new LinkedHashMap<>();
@@ -45,18 +47,18 @@ final class TableAnalysis {
   private record AnalyzedChunk(
       TableStatistics statistics,
       RowSample sample,
-      Map<Column, IdentityCheck.LongKeys> longKeys,
+      Map<Column, LongKeys> longKeys,
       Map<String, BitSet> columnsByLabel,
       Runnable indexRows) {}
 
   /** A row's id is {@code firstRowId} plus its index, and must be unique within the import. */
-  TableAnalysis(
-      TableLayout layout, MappingOptions options, ImportIndexes indexes, long firstRowId) {
+  TableAnalysis(TableLayout layout, MappingOptions options, ImportIndexes indexes, long firstRowId)
+      throws IOException {
     this.layout = layout;
-
     this.indexes = indexes;
     this.firstRowId = firstRowId;
     file = layout.table().file();
+    pathHash = DerivedKeys.hashPath(file);
     parser = new ValueParser(options, layout.table());
     rowHasher = DerivedKeys.createRowHasher(layout.table(), options.batch);
     identities = new IdentityCheck(layout, parser, options.verbatimColumns);
@@ -125,8 +127,7 @@ final class TableAnalysis {
               statistics.addLaterRows(chunk.statistics);
               sample.addLaterRows(chunk.sample);
               chunk.longKeys.forEach(
-                  (column, keys) ->
-                      longKeys.merge(column, keys, IdentityCheck.LongKeys::addLaterRows));
+                  (column, keys) -> longKeys.merge(column, keys, LongKeys::addLaterRows));
               chunk.columnsByLabel.forEach(
                   (label, columns) ->
                       columnsByLabel.computeIfAbsent(label, _ -> new BitSet()).or(columns));
@@ -226,7 +227,6 @@ final class TableAnalysis {
   /** Returns a task that counts {@code rows} without retaining them. */
   private Runnable hashRows(TableLayout.EdgeMapping edges, List<Row> rows, long firstRowIndex) {
     long[] groups = new long[rows.size()];
-    long pathHash = DerivedKeys.hashPath(file);
     Map<String, Long> fingerprintsByLabel = new HashMap<>();
     for (int index = 0; index < groups.length; index++) {
       Row row = rows.get(index);

@@ -42,7 +42,7 @@ record TypeChooser(
     endpoints.forEach(endpoint -> checkLabel(new ElementLabel(false, endpoint.getLabel())));
     columnsByLabel.keySet().forEach(label -> checkLabel(toElementLabel(label)));
     columnsByLabel.forEach(
-        (label, columns) -> sampleTypes(toElementLabel(label), columns, endpoints));
+        (label, columns) -> loadTypes(toElementLabel(label), columns, endpoints));
 
     List<Column> typedColumns = new ArrayList<>();
     for (Column column : layout.properties()) {
@@ -62,13 +62,14 @@ record TypeChooser(
     }
   }
 
-  private void sampleTypes(ElementLabel label, BitSet columns, List<VertexId> endpoints) {
-    origins.known.sampleStoredTypes(
+  private void loadTypes(ElementLabel label, BitSet columns, List<VertexId> endpoints) {
+    origins.known.loadStoredTypes(
         label,
         layout.properties().stream()
             .filter(column -> columns.get(column.index()) && statistics.mayHaveValues(column))
             .filter(column -> !overriddenColumns.contains(column))
             .map(Column::name)
+            .filter(name -> origins.declared.permitsProperty(label, name))
             .filter(name -> origins.declared.findType(label, name).isEmpty())
             .toList(),
         endpoints);

@@ -37,6 +37,14 @@ class IdentityImportTest {
         "1,007|digit grouping",
         "400012******3456|masked",
         "XXXX-XXXX-XXXX-3456|masked",
+        "4000 12** **** 3456|masked",
+        "4000-12XX-XXXX-3456|masked",
+        "400012XXXXXX|masked",
+        "***-**-1234|masked",
+        "XXX-XX-1234|masked",
+        "DE89**************3000|masked",
+        "j***@example.com|masked",
+        "\u2022\u2022\u2022\u2022 3456|masked",
         "########|masked",
         "M\uFFFDller|lost a character"
       })
@@ -59,7 +67,26 @@ class IdentityImportTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"123e456", "1.5", "10.0.0.0", "192.168.100.200", "Nan", "Null", "x1", "4000 1200"})
+      strings = {
+        "123e456",
+        "1.5",
+        "10.0.0.0",
+        "192.168.100.200",
+        "Nan",
+        "Null",
+        "x1",
+        "4000 1200",
+        "550e8400-e29b-41d4-a716-446655440000",
+        "12345678-1234-4234-9234-123456789010",
+        "0e462097431906509019562988736854",
+        "0x1f",
+        "043942089X",
+        "XXXL",
+        "x1x2x3x4",
+        "DEUTDEFFXXX",
+        "PAYPAL *SHOP",
+        "O'Brien"
+      })
   void ordinaryKeyIsAccepted(String key) throws IOException {
     assertThat(importText(EDGE_OPTIONS, "account,card\na," + key).getEdges())
         .extracting(edge -> edge.getTarget().getKey())
@@ -96,7 +123,31 @@ class IdentityImportTest {
         "account,card\n" + "a,4000123456789010\n".repeat(50_000) + "b,17\nc,5100341234567890\n";
 
     importText(EDGE_OPTIONS, content).assertRefusal(":2:", "rounded", "--verbatim 'card'");
-    assertThat(importText(EDGE_OPTIONS, content + "d,4000123456789017\n").exitCode()).isZero();
+    // This key is neither rounded nor a card number.
+    assertThat(importText(EDGE_OPTIONS, content + "d,4000123456789018\n").exitCode()).isZero();
+  }
+
+  @Test
+  void roundedCardNumberBesideIntactOnesIsRefused() throws IOException {
+    String content =
+        "account,card\n" + "a,4111111111111111\n".repeat(50_000) + "b,4000123456789010\n";
+
+    importText(EDGE_OPTIONS, content).assertRefusal(":50002:", "rounded", "--verbatim 'card'");
+  }
+
+  @Test
+  void cardNumbersWhoseCheckDigitIsZeroAreAccepted() throws IOException {
+    String content = "account,card\na,5105105105105100\nb,5200828282828210\nc,3530111333300000\n";
+
+    assertThat(importText(EDGE_OPTIONS, content).getEdges()).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"9f86d081884c7d65", "0000000000000020"})
+  void longKeyThatOnlyTextCanHoldShowsThatItsColumnIsNotRounded(String key) throws IOException {
+    String content = "account,card\na,4000123456789010\nb,5100341234567890\nc," + key;
+
+    assertThat(importText(EDGE_OPTIONS, content).getEdges()).hasSize(3);
   }
 
   @Test

@@ -9,6 +9,7 @@ import io.raftgraph.protocol.v1.Edge;
 import io.raftgraph.protocol.v1.Step;
 import io.raftgraph.protocol.v1.TraverseRequest;
 import io.raftgraph.protocol.v1.VertexId;
+import io.raftgraph.testing.ExpectedFailure;
 import io.raftgraph.testing.process.CommandResult;
 import io.raftgraph.testing.process.TestCluster;
 import java.io.IOException;
@@ -31,6 +32,8 @@ class BatchImportIT {
   private static final VertexId BOB = Elements.createVertexId("account", "bob");
   private static final String MORNING = "from,to,fare\nann,bob,2.80\n";
   private static final String EVENING = MORNING + "ann,eve,9.10\n";
+  private static final String ROW_OF_RELEASE_0_1 = "from,to,amount\nann,bob,900\n";
+  private static final String KEY_OF_RELEASE_0_1 = "u4-nc-EDwQAAAAAB";
 
   @TempDir static Path directory;
   private static TestCluster cluster;
@@ -117,6 +120,39 @@ class BatchImportIT {
     importEdges("wired", "a.jsonl", row, "--batch=legacy").requireSuccess();
 
     assertThat(readEdges("wired")).extracting(Edge::getKey).containsExactly(releasedKey);
+  }
+
+  @Test
+  void refusalSaysThatNoBatchHasTheKeysOfRelease010() {
+    cluster
+        .getClient()
+        .write(Mutations.putEdge(ANN, "mailed", BOB, KEY_OF_RELEASE_0_1, 0, Map.of()));
+
+    assertRefused(importEdges("mailed", "a.csv", ROW_OF_RELEASE_0_1), "release 0.1.0");
+  }
+
+  @Test
+  @ExpectedFailure("--batch doubles the rows that release 0.1.0 imported or --equal-values matched")
+  void legacyBatchDoesNotDoubleARowOfRelease010() {
+    cluster
+        .getClient()
+        .write(Mutations.putEdge(ANN, "posted", BOB, KEY_OF_RELEASE_0_1, 0, Map.of("amount", 900)));
+
+    importEdges("posted", "a.csv", ROW_OF_RELEASE_0_1, "--batch=legacy");
+
+    assertThat(readEdges("posted")).hasSize(1);
+  }
+
+  @Test
+  void equalRowsBehindARetargetedLinkAreNoRepeat() throws IOException {
+    Path link = directory.resolve("latest.csv");
+    Files.createSymbolicLink(link, Files.writeString(directory.resolve("monday.csv"), MORNING));
+    runImport(cluster, "linked", link).requireSuccess();
+    Files.delete(link);
+    Files.createSymbolicLink(link, Files.writeString(directory.resolve("friday.csv"), MORNING));
+
+    assertRefused(runImport(cluster, "linked", link), "already has other imports");
+    runImport(cluster, "linked", directory.resolve("monday.csv")).requireSuccess();
   }
 
   @Test

@@ -8,6 +8,7 @@ import io.raftgraph.protocol.v1.Edge;
 import io.raftgraph.protocol.v1.Step;
 import io.raftgraph.protocol.v1.TraverseRequest;
 import io.raftgraph.protocol.v1.VertexId;
+import io.raftgraph.testing.ExpectedFailure;
 import io.raftgraph.testing.process.CommandResult;
 import io.raftgraph.testing.process.TestCluster;
 import java.io.IOException;
@@ -30,6 +31,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Imports into a cluster that already has data. Each test uses its own labels. */
 class StoredDataImportIT {
   private static final VertexId ANN = Elements.createVertexId("account", "ann");
+  private static final VertexId BOB = Elements.createVertexId("account", "bob");
 
   @TempDir static Path directory;
   private static TestCluster cluster;
@@ -202,6 +204,67 @@ class StoredDataImportIT {
     cluster.getClient().write(Mutations.putEdge(card, "charged", card, "", 0, Map.of("mcc", 7995)));
     assertThat(importEdges("charged", "from,to,mcc\nann,bob,0742").errorOutput())
         .contains("the property is integer");
+  }
+
+  @Test
+  void typeOfAPropertyThatOnlyAnOldEdgeHasIsFound() throws IOException {
+    cluster
+        .getClient()
+        .write(Mutations.putEdge(ANN, "layered", BOB, "old", -1, Map.of("mcc", 7995)));
+    for (int index = 0; index < 3; index++) {
+      importEdges(
+              "layered",
+              "from,to,time,p" + index + ("\nann,bob," + index + ",1").repeat(100),
+              "--batch=default",
+              "--timestamp=time",
+              "--timestamp-unit=ms")
+          .requireSuccess();
+    }
+    assertRefused(
+        importEdges("layered", "from,to,p0,p1,p2,mcc\nann,bob,1,1,1,0742", "--batch=default"),
+        "the property is integer");
+  }
+
+  @Test
+  void typeOfAPropertyThatFewVerticesHaveIsFound() throws IOException {
+    try (TestCluster large = startClusterWithManyVertices("rare-vertex")) {
+      List<String> options = List.of("--label=account", "--key=id", "--vertices");
+      runImport(large, "id,mcc\na999,7995", options).requireSuccess();
+      assertRefused(runImport(large, "id,mcc\nnew,0742", options), "the property is integer");
+    }
+  }
+
+  @Test
+  void edgeListBeyondTheWorkBudgetDoesNotStopAnImport() throws IOException {
+    importEdges("pinged", "from,to\n" + "hub,hub\n".repeat(120_000)).requireSuccess();
+    importEdges("pinged", "id,from,to,mcc\n1,hub,hub,0742", "--key=id").requireSuccess();
+  }
+
+  @Test
+  @ExpectedFailure("An import can give a second type to an undeclared property of edges")
+  void typeOfAnEdgeBetweenOtherVerticesIsFound() throws IOException {
+    try (TestCluster large = startClusterWithManyVertices("rare-edge")) {
+      List<String> options = List.of("--vertex-label=account");
+      runImport(large, "~id,~from,~to,mcc:Int\n1,a999,a999,7995", options).requireSuccess();
+      assertRefused(
+          runImport(large, "~id,~from,~to,mcc\n2,ann,bob,0742", options),
+          "the property is integer");
+    }
+  }
+
+  @Test
+  @ExpectedFailure("An import does not detect keys that have lost their leading zeros")
+  void keyThatHasLostItsLeadingZerosIsRefused() throws IOException {
+    importEdges("debited", "id,from,to\n1,ann,00123", "--key=id").requireSuccess();
+    assertRefused(importEdges("debited", "id,from,to\n1,ann,123", "--key=id"), "--verbatim");
+  }
+
+  @Test
+  @ExpectedFailure(
+      "An import does not detect rounded keys beside intact ones that are no card numbers")
+  void roundedKeysBesideIntactOnesAreRefused() throws IOException {
+    String content = "from,to\nann,9000123456789011\nann,9000123456789020\nann,9000123456789030";
+    assertRefused(importEdges("credited", content), "rounded");
   }
 
   @Test
@@ -391,7 +454,22 @@ class StoredDataImportIT {
     return runImport(content, options);
   }
 
+  /** The cluster has more accounts than an import samples. */
+  private static TestCluster startClusterWithManyVertices(String name) throws IOException {
+    TestCluster large =
+        TestCluster.start(directory.resolve(name), options -> options.setNodeCount(1));
+    String keys =
+        IntStream.range(0, 5000).mapToObj(index -> "\na" + index).collect(Collectors.joining());
+    runImport(large, "~id" + keys, List.of("--vertex-label=account")).requireSuccess();
+    return large;
+  }
+
   private static CommandResult runImport(String content, List<String> options) throws IOException {
+    return runImport(cluster, content, options);
+  }
+
+  private static CommandResult runImport(TestCluster target, String content, List<String> options)
+      throws IOException {
     List<String> arguments =
         new ArrayList<>(
             List.of(
@@ -402,6 +480,6 @@ class StoredDataImportIT {
                 "--rejects=" + directory.resolve("rejects.jsonl")));
     arguments.addAll(options);
     arguments.add(Files.writeString(directory.resolve("input.csv"), content).toString());
-    return cluster.runCommand(arguments.toArray(String[]::new));
+    return target.runCommand(arguments.toArray(String[]::new));
   }
 }
