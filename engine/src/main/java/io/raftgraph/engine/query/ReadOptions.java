@@ -2,12 +2,15 @@ package io.raftgraph.engine.query;
 
 import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.protocol.Bookmark;
+import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.Consistency;
+import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.FindPathsRequest;
 import io.raftgraph.protocol.v1.GetRequest;
 import io.raftgraph.protocol.v1.ScanVerticesRequest;
 import io.raftgraph.protocol.v1.SubgraphRequest;
 import io.raftgraph.protocol.v1.TraverseRequest;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +38,13 @@ record ReadOptions(
       return null;
     }
     Bookmark decoded = Bookmark.decode(bookmark);
+    if (decoded.historyId() != topology.getBookmarkHistoryId()
+        && IntStream.range(0, topology.getShardCount())
+            .allMatch(shard -> topology.getLeader(shard) == Topology.NO_NODE)) {
+      throw new RaftGraphException(
+          ErrorCode.UNAVAILABLE,
+          "this node knows neither the history of bookmark nor any leader, so it may have missed an admin force-leader; retry on another node");
+    }
     QueryValidator.require(
         decoded.historyId() == topology.getBookmarkHistoryId(),
         "bookmark",

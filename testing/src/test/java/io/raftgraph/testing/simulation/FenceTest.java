@@ -176,6 +176,14 @@ class FenceTest {
             .build();
     assertThatThrownBy(() -> shard.call(1, read, GetResponse.parser()))
         .hasMessageStartingWith("UNAVAILABLE");
+
+    // It has not yet heard of the plan after this start.
+    var _ = cluster.network.isolateMachine(cluster.getMachine(1));
+    shard.stopNode(cluster.getMachine(1));
+    shard.scheduler.runFor(SECOND_NS);
+    shard.startNode(cluster.getMachine(1));
+    assertThatThrownBy(() -> shard.call(1, read, GetResponse.parser()))
+        .hasMessageContainingAll("UNAVAILABLE", "may have missed");
   }
 
   @ParameterizedTest
