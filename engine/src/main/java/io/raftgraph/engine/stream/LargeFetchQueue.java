@@ -3,6 +3,8 @@ package io.raftgraph.engine.stream;
 import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -80,15 +82,18 @@ final class LargeFetchQueue {
 
   /**
    * Alternates between rows and changes, so that many readers of one kind do not delay the other.
+   * Within a kind, the least recently served goes first, because one change wakes all its readers
+   * in an arbitrary order.
    */
   private void startFetches() {
     while (freeSlotCount > 0 && !waitingSubscriptions.isEmpty()) {
       freeSlotCount--;
       Subscription next =
-          waitingSubscriptions.stream()
-              .filter(subscription -> subscription.isInSnapshot() == prefersSnapshot)
-              .findFirst()
-              .orElse(waitingSubscriptions.getFirst());
+          Collections.min(
+              waitingSubscriptions,
+              Comparator.comparing(
+                      (Subscription waiting) -> waiting.isInSnapshot() != prefersSnapshot)
+                  .thenComparingLong(Subscription::getLastLargeFetchNs));
       waitingSubscriptions.remove(next);
       prefersSnapshot = !next.isInSnapshot();
       next.fetchLargeBatch();

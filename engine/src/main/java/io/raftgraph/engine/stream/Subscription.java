@@ -72,6 +72,7 @@ public final class Subscription {
   private long heartbeatDeadlineNs;
   private long liveDeadlineNs;
   private long nextRedirectNs;
+  private long lastLargeFetchNs;
 
   /** The {@code isolated} field of the last redirect. */
   private boolean wasIsolated;
@@ -100,6 +101,7 @@ public final class Subscription {
     this.lingerTimer = lingerTimer;
     this.request = request;
     this.subscriber = subscriber;
+    this.lastLargeFetchNs = loop.getNowNs();
     this.resolver =
         new StartResolver(
             loop,
@@ -192,11 +194,17 @@ public final class Subscription {
     return position != null && position.isInSnapshot();
   }
 
+  /** Returns when {@link #fetchLargeBatch} last ran, or else when this subscription was created. */
+  long getLastLargeFetchNs() {
+    return lastLargeFetchNs;
+  }
+
   /** Repeats a fetch whose reply was too large, with a slot of the {@link LargeFetchQueue}. */
   void fetchLargeBatch() {
     LargeFetchQueue queue = service.getLargeFetchQueue();
     int firstNode = queue.getFastNode(getShard());
     long startNs = loop.getNowNs();
+    lastLargeFetchNs = startNs;
     createFetch()
         .sendToNodeFirst(
             loop,
