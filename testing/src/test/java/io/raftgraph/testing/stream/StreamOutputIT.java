@@ -192,12 +192,17 @@ class StreamOutputIT {
             .filter(option -> !option.startsWith("--resume-file"))
             .toList();
 
-    assertThat(runUntilEnd(options, "--exec=sleep 0.2; cat >>" + file + "; echo >>" + runFile))
-        .isEmpty();
+    // The whole backlog could arrive during the first run.
+    String command =
+        "--exec=[ -e %s ] || sleep 3; sleep 0.2; tee -a %1$s | wc -c >>%s".formatted(file, runFile);
+
+    assertThat(runUntilEnd(options, command)).isEmpty();
 
     assertThat(extractValues(parseLines(Files.readString(file)), "/after/index"))
         .isEqualTo(IntStream.range(0, 60).mapToObj(Integer::toString).toList());
-    assertThat(Files.readAllLines(runFile)).hasSizeBetween(3, 10);
+    assertThat(Files.readAllLines(runFile))
+        .hasSizeBetween(3, 10)
+        .allSatisfy(byteCount -> assertThat(Long.parseLong(byteCount.strip())).isLessThan(2 << 20));
   }
 
   @Test
