@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.raftgraph.client.Mutations;
 import io.raftgraph.engine.runtime.Topology;
+import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.graph.store.EdgeDirection;
 import io.raftgraph.graph.store.RowCursor;
 import io.raftgraph.protocol.v1.Change;
@@ -275,6 +276,45 @@ class ShardRebuildTest {
         trial.interruptRecovery(Duration.ofNanos(400_000L * step));
       }
     }
+  }
+
+  @Test
+  void powerLossAtAnyPointOfAMembersDiscardNeverMixesHistories() {
+    for (int step = 0; step < 60; step++) {
+      try (BlockingCluster trial =
+          new BlockingCluster(
+              step, 5, 5, Map.of("log.segment.size", "4KiB", "checkpoint.log.size", "8KiB"))) {
+        interruptDiscard(trial, Duration.ofNanos(20_000L * step));
+      }
+    }
+  }
+
+  private void interruptDiscard(BlockingCluster trial, Duration delay) {
+    for (int index = 0; index < 20; index++) {
+      trial.write(
+          List.of(
+              Mutations.putEdge(
+                  lost, "paid", intact, "k" + index, Map.of("padding", "x".repeat(1000)))));
+    }
+    trial.runFor(Duration.ofSeconds(1));
+    IntStream.of(1, 2, 3).forEach(nodeId -> trial.crashNode(nodeId, UNTIL_WIPED));
+    List<Replica> replicas = List.of(trial.getReplica(4, 0), trial.getReplica(5, 0));
+    var _ = trial.send(4, RecoverySimulation.REQUEST);
+    assertThat(
+            trial.cluster.scheduler.runUntil(
+                () -> replicas.stream().anyMatch(Replica::isClosed), 60 * Scheduler.SECOND_NS))
+        .isTrue();
+    trial.runFor(delay);
+    IntStream.of(4, 5)
+        .forEach(nodeId -> trial.cluster.cutPower(trial.cluster.getMachine(nodeId), 0));
+    trial.runFor(Duration.ofSeconds(3));
+
+    trial.wipeNodes(1, 2, 3);
+
+    assertThat(trial.getReplica(5, 0).getState().getGraph().getEdgeCount(EdgeDirection.OUT))
+        .isEqualTo(20);
+    Convergence.checkDigests(trial.cluster);
+    Convergence.checkSegments(trial.cluster);
   }
 
   private void interruptRecovery(Duration delay) {
