@@ -170,11 +170,17 @@ final class GroupChecker {
         "resumed at " + start + ", before the confirmed " + confirmedPosition);
   }
 
-  /** Checks {@code TOKEN_EXPIRED} at or after {@code position}, or else after the group's start. */
-  void checkExpiry(int shard, @Nullable Position position) {
+  /**
+   * Checks {@code TOKEN_EXPIRED} at or after {@code position}, or else after the group's start.
+   *
+   * @param isStreamPosition whether the failed stream had reached {@code position}
+   */
+  void checkExpiry(int shard, @Nullable Position position, boolean isStreamPosition) {
     ShardPositions positions = shards.get(shard);
-    // After a restart, an unconfirmed acknowledgement can replace or release any position.
-    if (hasRebuild(shard) || positions.hasRestarted) {
+    // After a restart, an unconfirmed acknowledgement can replace the group's position, and release
+    // any snapshot.
+    boolean isInChanges = isStreamPosition && !requireNonNull(position).isInSnapshot();
+    if (hasRebuild(shard) || (positions.hasRestarted && !isInChanges)) {
       return;
     }
     long sequence =

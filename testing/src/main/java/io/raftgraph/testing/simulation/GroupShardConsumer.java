@@ -113,8 +113,10 @@ final class GroupShardConsumer {
       return;
     }
     Position position = Position.of(epoch, batch.getToken());
-    if (lastBatch == null && isRestarting) {
+    if (batch.getType() == StreamBatch.Type.SNAPSHOT_BEGIN) {
       checker.checkNewRun(shard, position, highestRun);
+    }
+    if (lastBatch == null && isRestarting) {
       cluster.coverage.increment("group.restarted_from_snapshot");
     } else if (lastBatch == null) {
       checker.checkStart(shard, position, confirmedPosition);
@@ -170,7 +172,9 @@ final class GroupShardConsumer {
     cluster.coverage.increment("group.stream." + code);
     if (code == ErrorCode.TOKEN_EXPIRED) {
       checker.checkExpiry(
-          shard, lastBatch == null ? confirmedPosition : Position.of(epoch, lastBatch.getToken()));
+          shard,
+          lastBatch == null ? confirmedPosition : Position.of(epoch, lastBatch.getToken()),
+          lastBatch != null);
       group.abandonGroup();
     } else if (code == ErrorCode.FENCED || Errors.isTransient(code)) {
       lastBatch = code == ErrorCode.FENCED ? null : lastBatch;
