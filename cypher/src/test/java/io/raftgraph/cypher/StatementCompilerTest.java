@@ -7,10 +7,13 @@ import io.raftgraph.cypher.error.CypherException;
 import io.raftgraph.cypher.error.ErrorKind;
 import io.raftgraph.cypher.fake.TestDatabase;
 import io.raftgraph.cypher.parser.StatementParser;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.FutureTask;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,6 +31,26 @@ class StatementCompilerTest {
     assertThat(compiler.compile("RETURN $a"))
         .isSameAs(compiler.compile(String.join(" ", "RETURN", "$a")))
         .isNotSameAs(compiler.compile("RETURN $b"));
+  }
+
+  @Test
+  void concurrentExecutionsOfACachedStatementKeepTheirOwnParameters() {
+    String text =
+        "UNWIND range(1, 50) AS i CALL (i) { UNWIND range(1, $count) AS j RETURN j ORDER BY j DESC LIMIT $limit } WITH j WHERE toString(j) =~ $regex RETURN sum(j)";
+
+    LongStream.rangeClosed(3, 400)
+        .parallel()
+        .forEach(
+            count -> {
+              long limit = 1 + count % 2;
+              Map<String, Object> parameters =
+                  Map.of("count", count, "limit", limit, "regex", count + "|" + (count - 1));
+              assertThat(
+                      new TestDatabase()
+                          .run(compiler.compile(text), parameters, TestDatabase.createBudget())
+                          .rows())
+                  .containsExactly(List.of(50 * (limit * count - limit + 1)));
+            });
   }
 
   @Test

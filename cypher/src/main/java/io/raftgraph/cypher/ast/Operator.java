@@ -33,6 +33,8 @@ public enum Operator {
   INDEX("index"),
   /** Operands: a list, the first index and the exclusive last index. */
   SLICE("slice"),
+  /** Evaluates its operands until one is not null. */
+  COALESCE("coalesce"),
   /** Operands: pairs of a condition and a result, then the default result. */
   CASE("CASE"),
   /** Operands: a subject, pairs of a candidate and a result, then the default result. */

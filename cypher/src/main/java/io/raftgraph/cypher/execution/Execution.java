@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.raftgraph.cypher.budget.Budget;
 import io.raftgraph.cypher.function.Environment;
-import io.raftgraph.cypher.function.TextSearch;
+import io.raftgraph.cypher.function.RegularExpression;
 import io.raftgraph.cypher.semantic.Term;
 import io.raftgraph.cypher.transaction.GraphReader;
 import io.raftgraph.cypher.transaction.GraphWriter;
@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one execution of a statement. Its thread owns it. */
@@ -30,7 +29,7 @@ final class Execution implements Environment {
   private final Map<String, Object> parameters;
   private final Instant statementTime;
   private final IdentityHashMap<Term, Long> rowCounts = new IdentityHashMap<>();
-  private @Nullable Pattern lastRegex;
+  private @Nullable RegularExpression lastRegex;
 
   Execution(
       Transaction transaction,
@@ -65,9 +64,9 @@ final class Execution implements Environment {
     return rowCounts.computeIfAbsent(term, _ -> Values.toRowCount(evaluation.get(), null));
   }
 
-  Pattern getRegex(String regex) {
-    if (lastRegex == null || !lastRegex.pattern().equals(regex)) {
-      lastRegex = TextSearch.compileRegex(regex);
+  RegularExpression getRegex(String regex) {
+    if (lastRegex == null || !lastRegex.getSource().equals(regex)) {
+      lastRegex = new RegularExpression(regex);
     }
     return lastRegex;
   }

@@ -75,7 +75,7 @@ final class Operations {
           compileStringTest(
               operands,
               (text, regex, execution) ->
-                  TextSearch.matchRegex(execution.getRegex(regex), text, execution.getBudget()));
+                  execution.getRegex(regex).matches(text, execution.getBudget()));
       case ADD -> compileBinary(operands, (left, right, _) -> Arithmetic.add(left, right));
       case SUBTRACT ->
           compileBinary(operands, (left, right, _) -> Arithmetic.subtract(left, right));
@@ -88,6 +88,7 @@ final class Operations {
       case SLICE -> (slots, execution) -> slice(Evaluator.evaluateAll(operands, slots, execution));
       case LIST ->
           (slots, execution) -> Arrays.asList(Evaluator.evaluateAll(operands, slots, execution));
+      case COALESCE -> compileCoalesce(operands);
       case CASE -> compileCase((_, _) -> true, operands, (_, condition) -> condition);
       case SIMPLE_CASE ->
           compileCase(
@@ -141,6 +142,18 @@ final class Operations {
         }
       }
       return result;
+    };
+  }
+
+  private static Evaluator compileCoalesce(List<Evaluator> operands) {
+    return (slots, execution) -> {
+      for (Evaluator operand : operands) {
+        Object value = operand.evaluate(slots, execution);
+        if (value != NULL) {
+          return value;
+        }
+      }
+      return NULL;
     };
   }
 

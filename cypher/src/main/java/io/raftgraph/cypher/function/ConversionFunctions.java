@@ -13,6 +13,11 @@ import static io.raftgraph.cypher.value.StaticType.STRING;
 
 import io.raftgraph.cypher.value.StaticType;
 import io.raftgraph.cypher.value.Values;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.OffsetTime;
+import java.time.ZonedDateTime;
+import java.time.format.DateTimeFormatter;
 import java.util.Locale;
 import java.util.Set;
 import java.util.function.UnaryOperator;
@@ -46,7 +51,7 @@ final class ConversionFunctions {
         "toString",
         STRING,
         BOOLEAN.or(STRING).or(NUMBER).or(INSTANT).or(DURATION),
-        Object::toString);
+        ConversionFunctions::formatValue);
   }
 
   /** Adds {@code name}, and its variants that give null for a value of any other type. */
@@ -65,6 +70,17 @@ final class ConversionFunctions {
         result.toList(),
         LIST,
         list -> Values.asList(list).stream().map(lenient).toList());
+  }
+
+  /** A time always has its seconds, and no trailing zeros in their fraction. */
+  private static String formatValue(Object value) {
+    return switch (value) {
+      case ZonedDateTime time -> DateTimeFormatter.ISO_ZONED_DATE_TIME.format(time);
+      case LocalDateTime time -> DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(time);
+      case OffsetTime time -> DateTimeFormatter.ISO_OFFSET_TIME.format(time);
+      case LocalTime time -> DateTimeFormatter.ISO_LOCAL_TIME.format(time);
+      default -> value.toString();
+    };
   }
 
   private static Object toBoolean(Object value) {

@@ -11,11 +11,9 @@ import static io.raftgraph.cypher.value.StaticType.STRING;
 import io.raftgraph.cypher.error.CypherException;
 import io.raftgraph.cypher.error.ErrorKind;
 import io.raftgraph.cypher.value.Comparisons;
-import io.raftgraph.cypher.value.StaticType;
 import io.raftgraph.cypher.value.Values;
 import java.math.BigInteger;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 
@@ -66,17 +64,6 @@ final class ListFunctions {
         "range",
         Signature.of(INTEGER.toList(), ANY, ANY, ANY).withOptionalLast(),
         ListFunctions::createRange);
-    registry.add(
-        new ScalarFunction(
-            "coalesce",
-            new Signature(
-                List.of(ANY),
-                1,
-                Integer.MAX_VALUE,
-                types -> types.stream().reduce(StaticType.NULL, StaticType::or)),
-            false,
-            (arguments, _) ->
-                Arrays.stream(arguments).filter(value -> value != NULL).findFirst().orElse(NULL)));
     registry.add(
         new ScalarFunction(
             "nullIf",

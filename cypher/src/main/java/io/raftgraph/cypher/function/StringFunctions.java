@@ -10,19 +10,22 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
+import java.util.function.UnaryOperator;
 
 /** Functions of strings. Indexes and lengths count code points. */
 final class StringFunctions {
   private static final int MIN_STRING_BYTES = 48;
+  private static final int CASE_CHUNK_LENGTH = 256;
+  private static final int CASE_CONTEXT_LENGTH = 32;
 
   private StringFunctions() {}
 
   static void register(FunctionRegistry registry) {
     for (String name : List.of("toLower", "lower")) {
-      registry.addUnary(name, STRING, STRING, text -> ((String) text).toLowerCase(Locale.ROOT));
+      addCaseConversion(registry, name, text -> text.toLowerCase(Locale.ROOT));
     }
     for (String name : List.of("toUpper", "upper")) {
-      registry.addUnary(name, STRING, STRING, text -> ((String) text).toUpperCase(Locale.ROOT));
+      addCaseConversion(registry, name, text -> text.toUpperCase(Locale.ROOT));
     }
     registry.addUnary("trim", STRING, STRING, text -> ((String) text).strip());
     registry.addUnary("lTrim", STRING, STRING, text -> ((String) text).stripLeading());
@@ -70,6 +73,39 @@ final class StringFunctions {
                     (environment.getRandom().nextLong() & ~0xF000L) | 0x4000L,
                     (environment.getRandom().nextLong() >>> 2) | Long.MIN_VALUE)
                 .toString());
+  }
+
+  private static void addCaseConversion(
+      FunctionRegistry registry, String name, UnaryOperator<String> conversion) {
+    registry.add(
+        name,
+        Signature.of(STRING, STRING),
+        (arguments, environment) ->
+            convertCase((String) arguments[0], conversion, environment.getBudget()));
+  }
+
+  /**
+   * Converts in chunks, because the JDK takes quadratic time for characters such as sharp s and
+   * sigma. The context around a chunk completes surrogate pairs and decides whether a sigma is
+   * final.
+   */
+  private static String convertCase(String text, UnaryOperator<String> conversion, Budget budget) {
+    if (text.length() <= CASE_CHUNK_LENGTH) {
+      return conversion.apply(text);
+    }
+    StringBuilder result = new StringBuilder(text.length());
+    for (int start = 0; start < text.length(); start += CASE_CHUNK_LENGTH) {
+      budget.checkDeadline();
+      int end = Math.min(text.length(), start + CASE_CHUNK_LENGTH);
+      String before = text.substring(Math.max(0, start - CASE_CONTEXT_LENGTH), start);
+      String after = text.substring(end, Math.min(text.length(), end + CASE_CONTEXT_LENGTH));
+      String converted = conversion.apply(before + text.substring(start, end) + after);
+      result.append(
+          converted,
+          conversion.apply(before).length(),
+          converted.length() - conversion.apply(after).length());
+    }
+    return result.toString();
   }
 
   private static String getSubstring(String text, long start, long length) {

@@ -1,81 +1,25 @@
 package io.raftgraph.cypher.function;
 
 import io.raftgraph.cypher.budget.Budget;
-import io.raftgraph.cypher.error.CypherException;
-import io.raftgraph.cypher.error.ErrorKind;
-import java.util.regex.Pattern;
-import java.util.regex.PatternSyntaxException;
 
-/**
- * Searches in strings whose worst case is quadratic or exponential, within a statement's timeout.
- */
+/** The search for a substring, whose worst case is quadratic, within a statement's timeout. */
 public final class TextSearch {
-  private static final int CHUNK_LENGTH = 4096;
-  private static final int MAX_REGEX_LENGTH = 8192;
+  /** Bounds the characters that are compared between two checks of the budget. */
+  private static final int COMPARISONS_PER_CHUNK = 1 << 16;
 
   private TextSearch() {}
 
   /** Returns the first index of {@code part} in {@code text} at or after {@code from}, or -1. */
   public static int findIndex(String text, String part, int from, Budget budget) {
-    for (int start = from; start + part.length() <= text.length(); start += CHUNK_LENGTH) {
+    int chunkLength = 1 + COMPARISONS_PER_CHUNK / (1 + part.length());
+    for (int start = from; start + part.length() <= text.length(); start += chunkLength) {
       budget.countSteps(part.length());
       int index =
-          text.indexOf(part, start, Math.min(text.length(), start + CHUNK_LENGTH + part.length()));
+          text.indexOf(part, start, Math.min(text.length(), start + chunkLength + part.length()));
       if (index >= 0) {
         return index;
       }
     }
     return -1;
-  }
-
-  public static Pattern compileRegex(String regex) {
-    if (regex.length() > MAX_REGEX_LENGTH) {
-      throw new CypherException(
-          ErrorKind.LIMIT_EXCEEDED,
-          "A regular expression has at most " + MAX_REGEX_LENGTH + " characters");
-    }
-    try {
-      return Pattern.compile(regex);
-    } catch (PatternSyntaxException e) {
-      throw new CypherException(
-          ErrorKind.SEMANTIC_ERROR,
-          "Invalid regular expression " + CypherException.quote(regex) + ": " + e.getDescription());
-    }
-  }
-
-  public static boolean matchRegex(Pattern regex, String text, Budget budget) {
-    try {
-      return regex.matcher(new MeteredText(text, budget)).matches();
-    } catch (StackOverflowError _) {
-      // The JDK's matcher recurses once per repetition of a group, and offers no bound.
-      throw new CypherException(
-          ErrorKind.LIMIT_EXCEEDED,
-          "The regular expression repeats a group too often in a string of "
-              + text.length()
-              + " characters");
-    }
-  }
-
-  private record MeteredText(String text, Budget budget) implements CharSequence {
-    @Override
-    public char charAt(int index) {
-      budget.countSteps(1);
-      return text.charAt(index);
-    }
-
-    @Override
-    public int length() {
-      return text.length();
-    }
-
-    @Override
-    public CharSequence subSequence(int start, int end) {
-      return text.subSequence(start, end);
-    }
-
-    @Override
-    public String toString() {
-      return text;
-    }
   }
 }

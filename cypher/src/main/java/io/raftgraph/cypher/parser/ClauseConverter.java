@@ -9,6 +9,7 @@ import io.raftgraph.cypher.error.CypherException;
 import io.raftgraph.cypher.error.ErrorKind;
 import io.raftgraph.cypher.error.Position;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -139,8 +140,33 @@ final class ClauseConverter {
         patterns.convertPattern(context.pattern()), onCreate, onMatch, Syntax.getPosition(context));
   }
 
+  /**
+   * Consecutive assignments to properties of one variable become one item, so that all their values
+   * are evaluated before any is written, as in Neo4j.
+   */
   private List<Clause.SetItem> convertSetItems(SetClauseContext context) {
-    return context.setItem().stream().map(this::convertUpdate).toList();
+    List<Clause.SetItem> items = new ArrayList<>();
+    String previousVariable = null;
+    Map<String, Expression> values = new LinkedHashMap<>();
+    for (ParserRuleContext itemContext : context.setItem()) {
+      Clause.SetItem item = convertUpdate(itemContext);
+      if (itemContext instanceof SetPropContext
+          && item.target() instanceof Expression.Variable variable
+          && item.properties() instanceof Expression.MapLiteral assignment) {
+        if (!variable.name().equals(previousVariable)) {
+          previousVariable = variable.name();
+          values = new LinkedHashMap<>();
+          items.add(
+              new Clause.SetItem(
+                  variable, new Expression.MapLiteral(values, assignment.position()), false));
+        }
+        values.putAll(assignment.entries());
+      } else {
+        previousVariable = null;
+        items.add(item);
+      }
+    }
+    return items;
   }
 
   private Clause.SetItem convertUpdate(ParserRuleContext context) {

@@ -137,7 +137,8 @@ final class PipelineBuilder {
             || term instanceof Term.Reduce
             || (term instanceof Term.Operation operation
                 && (operation.operator() == Operator.CASE
-                    || operation.operator() == Operator.SIMPLE_CASE));
+                    || operation.operator() == Operator.SIMPLE_CASE
+                    || operation.operator() == Operator.COALESCE));
     List<Term> children = term.getChildren();
     for (int i = 0; i < children.size(); i++) {
       planSubqueries(children.get(i), hoist && (i == 0 || !conditional));

@@ -31,6 +31,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks expressions and resolves their names. */
 final class ExpressionBinder {
+  private static final Signature COALESCE_SIGNATURE =
+      new Signature(
+          List.of(StaticType.ANY),
+          1,
+          Integer.MAX_VALUE,
+          types -> types.stream().reduce(StaticType.NULL, StaticType::or));
   private static final Term EMPTY_MAP = new Term.Constant(Map.of());
   private static final StaticType HAS_PROPERTIES = StaticType.ELEMENT.or(StaticType.MAP);
 
@@ -182,6 +188,12 @@ final class ExpressionBinder {
     }
     if (call.name().equals("exists") && call.arguments().size() == 1) {
       return bindExists(call.arguments().getFirst(), scope);
+    }
+    if (call.name().equals("coalesce")) {
+      List<TypedTerm> operands = bindArguments(call, COALESCE_SIGNATURE, scope);
+      return new TypedTerm(
+          new Term.Operation(Operator.COALESCE, operands.stream().map(TypedTerm::term).toList()),
+          COALESCE_SIGNATURE.resultType().apply(operands.stream().map(TypedTerm::type).toList()));
     }
     ScalarFunction function = FunctionRegistry.findFunction(call.name());
     if (function == null) {

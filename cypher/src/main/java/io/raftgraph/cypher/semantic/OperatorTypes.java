@@ -40,6 +40,7 @@ final class OperatorTypes {
           union.isAlways(NUMBER.or(STRING)) ? union : union.isAlways(LIST) ? union : ANY;
       case POWER -> FLOAT;
       case LIST -> union.toList();
+      case COALESCE -> union;
       case INDEX -> operands.getFirst().isAlways(LIST) ? operands.getFirst().getElementType() : ANY;
       case SLICE -> operands.getFirst();
       case CASE, SIMPLE_CASE -> {

@@ -37,6 +37,8 @@ class ExpressionTest {
       [m IN [{a: 1, b: 2}, null] | m {.a, c: 3}] => [{a=1, c=3}, null]
       [m IN [{a: 1, b: 2}] | m {.*, a: 0, .z}] => [{a=0, b=2, z=null}]
       [CASE WHEN false THEN 1 / 0 ELSE 2 END, CASE null WHEN null THEN 1 END] => [2, null]
+      [coalesce(null, 1, 1 / 0), coalesce(null, null)] => [1, null]
+      toStringList([datetime({epochMillis: 0}), localdatetime('2026-01-02T03:04:05.100'), time('10:00+01:00'), localtime('10:00')]) => [1970-01-01T00:00:00Z, 2026-01-02T03:04:05.1, 10:00:00+01:00, 10:00:00]
       [timestamp(), datetime().epochMillis, (datetime() - duration('PT1H')).epochSeconds] => [1800000000000, 1800000000000, 1799996400]
       [datetime({epochMillis: 1}), date({timezone: '-12:00'})] => [1970-01-01T00:00:00.001Z, 2027-01-14]
       datetime('2026-10-25T02:30+01:00[Europe/Berlin]').epochSeconds - datetime('2026-10-25T02:30[Europe/Berlin]').epochSeconds => 3600
@@ -100,6 +102,9 @@ class ExpressionTest {
       UNWIND [0, 2] AS n RETURN CASE WHEN n > 0 THEN COUNT { UNWIND range(1, 4 / n) AS x } END => [[null], [2]]
       RETURN [n IN [1, 3] | COUNT { UNWIND range(1, n) AS x RETURN x }] => [[[1, 3]]]
       UNWIND [1, 2] AS x RETURN DISTINCT -x AS x ORDER BY -x DESC => [[-2], [-1]]
+      CREATE (a {x: 1, y: 2}) SET a.x = a.y, a.y = a.x RETURN a.x, a.y => [[2, 1]]
+      MERGE (a {x: 1}) ON CREATE SET a.x = 5, a.previous = a.x RETURN a.x, a.previous => [[5, 1]]
+      CREATE (a {x: 1}), (b {x: 2}) SET a.x = b.x, b.x = a.x RETURN a.x, b.x => [[2, 2]]
       UNWIND range(1, 1000) AS x RETURN x ORDER BY x % 7 DESC, x SKIP 1 LIMIT 2 => [[13], [20]]
       """)
   void evaluatesStatement(String statement, String expected) {
