@@ -8,10 +8,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 
 /**
- * Decides the next moves: first off dead and draining nodes, then toward even replica and leader
- * counts.
+ * Decides the next moves: first off dead and draining nodes, then into further racks, then toward
+ * even replica and leader counts.
  */
 final class MovePlanner {
   private static final int MAX_INCOMING_MOVES_PER_NODE = 4;
@@ -31,7 +32,7 @@ final class MovePlanner {
       abandonStalledMove(shard);
       for (int nodeId : map.getPlacements().get(shard).getNodesList()) {
         if (mustEvacuate(nodeId)) {
-          startMove(shard, nodeId, Integer.MAX_VALUE);
+          startMove(shard, nodeId, Integer.MAX_VALUE, _ -> true);
         }
       }
     }
@@ -63,9 +64,10 @@ final class MovePlanner {
   }
 
   private void rebalance() {
+    spreadAcrossRacks();
     for (int shard = 0; shard < map.getShardCount(); shard++) {
       for (int nodeId : map.getPlacements().get(shard).getNodesList()) {
-        startMove(shard, nodeId, map.getReplicaCount(nodeId) - 2);
+        startMove(shard, nodeId, map.getReplicaCount(nodeId) - 2, _ -> true);
       }
     }
     if (map.getPlacements().stream()
@@ -87,13 +89,38 @@ final class MovePlanner {
   }
 
   /**
-   * Moves the replica to the least loaded destination, if that has at most {@code maxReplicaCount}
-   * replicas and is not busy.
+   * Moves replicas that share a rack to racks that their group lacks. A destination may exceed the
+   * average replica count only by one, so that a small rack does not receive every shard.
    */
-  private void startMove(int shard, int leavingNode, int maxReplicaCount) {
+  private void spreadAcrossRacks() {
+    int nodeCount =
+        (int) map.getNodes().stream().filter(node -> !mustEvacuate(node.getId())).count();
+    for (int shard = 0; shard < map.getPlacements().size(); shard++) {
+      List<Integer> voters = map.getPlacements().get(shard).getNodesList();
+      List<String> racks = voters.stream().map(nodeId -> map.getNode(nodeId).getRack()).toList();
+      int maxReplicaCount =
+          shard == map.getShardCount()
+              ? Integer.MAX_VALUE
+              : Math.ceilDiv(voters.size() * map.getShardCount(), Math.max(1, nodeCount));
+      for (int rank = voters.size() - 1; rank > 0; rank--) {
+        if (racks.indexOf(racks.get(rank)) < rank) {
+          startMove(
+              shard, voters.get(rank), maxReplicaCount, node -> !racks.contains(node.getRack()));
+        }
+      }
+    }
+  }
+
+  /**
+   * Moves the replica to the least loaded destination that {@code isEligible}, if that has at most
+   * {@code maxReplicaCount} replicas and is not busy.
+   */
+  private void startMove(
+      int shard, int leavingNode, int maxReplicaCount, Predicate<NodeInfo> isEligible) {
     ShardPlacement placement = map.getPlacements().get(shard);
     if (placement.getJoiningNode() == Topology.NO_NODE) {
       map.findDestinations(placement, leavingNode)
+          .filter(isEligible)
           .map(NodeInfo::getId)
           .filter(isResponsive::test)
           .min(

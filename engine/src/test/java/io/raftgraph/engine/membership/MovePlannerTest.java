@@ -37,6 +37,23 @@ class MovePlannerTest {
     assertEvenAcrossRacks(result);
   }
 
+  @ParameterizedTest
+  @CsvSource({"2, 8", "2, 64", "3, 7", "10, 64", "10, 256"})
+  void rebalanceExtendsEveryGroupToAnAddedRack(int nodesPerRack, int shardCount) {
+    ClusterMap result = addThirdRack(nodesPerRack, nodesPerRack, shardCount);
+
+    assertThat(result.getRebalancing()).isFalse();
+    assertEvenAcrossRacks(result);
+  }
+
+  @Test
+  void singleNodeOfAnAddedRackIsNotOverloaded() {
+    MapEditor result = new MapEditor(addThirdRack(10, 1, 70));
+
+    assertThat(result.isRebalancing()).isFalse();
+    assertThat(result.getReplicaCount(3)).isBetween(10, 11);
+  }
+
   @Test
   void suspendedRebalanceKeepsAPreferredLeaderUntilItsNodeReturns() {
     MapEditor map = new MapEditor(createMap(3, 3));
@@ -99,6 +116,26 @@ class MovePlannerTest {
                 MembershipChanges.applyChange(
                     map, MembershipChange.newBuilder().setRemoveNode(2).build()))
         .hasMessageContaining("drain it first");
+  }
+
+  /** Returns the rebalanced map of two racks and {@code addedNodeCount} nodes in a third. */
+  private static ClusterMap addThirdRack(int nodesPerRack, int addedNodeCount, int shardCount) {
+    MapEditor map =
+        new MapEditor(
+            Placement.createMap(
+                IntStream.rangeClosed(1, 3 * nodesPerRack)
+                    .filter(nodeId -> nodeId % 3 != 0)
+                    .mapToObj(MovePlannerTest::createNode)
+                    .toList(),
+                shardCount,
+                3,
+                new Random(1)));
+    for (int index = 1; index <= addedNodeCount; index++) {
+      MembershipChanges.applyChange(
+          map, MembershipChange.newBuilder().setAddNode(createNode(3 * index)).build());
+    }
+    map.setRebalancing(true);
+    return completeAllMoves(map.build(), Set.of());
   }
 
   private static ClusterMap completeAllMoves(ClusterMap initial, Set<Integer> deadNodes) {
