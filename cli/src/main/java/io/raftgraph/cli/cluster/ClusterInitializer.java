@@ -1,8 +1,10 @@
 package io.raftgraph.cli.cluster;
 
+import io.grpc.MethodDescriptor;
 import io.raftgraph.cli.common.CommandException;
 import io.raftgraph.client.ClientBuilder;
 import io.raftgraph.engine.metadata.Placement;
+import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.protocol.v1.DescribeNodeRequest;
 import io.raftgraph.protocol.v1.DescribeNodeResponse;
@@ -55,7 +57,8 @@ public final class ClusterInitializer {
         callNodes(
             addresses,
             address ->
-                client.callNode(
+                callNode(
+                    client,
                     address,
                     NodeServiceGrpc.getPrepareInitMethod(),
                     PrepareInitRequest.newBuilder()
@@ -70,7 +73,8 @@ public final class ClusterInitializer {
     Function<String, InitResponse> sendInit =
         address -> {
           long nonce = preparations.get(addresses.indexOf(address)).getNonce();
-          return client.callNode(
+          return callNode(
+              client,
               address,
               NodeServiceGrpc.getInitMethod(),
               InitRequest.newBuilder().setNonce(nonce).setClusterMap(map).build());
@@ -87,8 +91,25 @@ public final class ClusterInitializer {
 
   /** Returns the identity of the node at {@code address}, which need not be in a cluster. */
   public static DescribeNodeResponse describeNode(ClientBuilder client, String address) {
-    return client.callNode(
-        address, NodeServiceGrpc.getDescribeNodeMethod(), DescribeNodeRequest.getDefaultInstance());
+    return callNode(
+        client,
+        address,
+        NodeServiceGrpc.getDescribeNodeMethod(),
+        DescribeNodeRequest.getDefaultInstance());
+  }
+
+  /** Adds {@code address} to an error that lacks it, because a command calls many nodes. */
+  private static <Q, R> R callNode(
+      ClientBuilder client, String address, MethodDescriptor<Q, R> method, Q request) {
+    try {
+      return client.callNode(address, method, request);
+    } catch (RaftGraphException e) {
+      String message = e.getDetail().getMessage();
+      throw message.contains(address)
+          ? e
+          : new RaftGraphException(
+              e.getDetail().toBuilder().setMessage(address + ": " + message).build());
+    }
   }
 
   /** Runs {@code call} for all {@code addresses} concurrently. */

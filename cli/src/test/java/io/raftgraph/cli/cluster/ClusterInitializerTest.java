@@ -45,6 +45,14 @@ class ClusterInitializerTest {
     assertThat(initializedNodeIds).containsExactly(1);
   }
 
+  @Test
+  void errorNamesTheNodeThatRefused() {
+    initializedNodeIds.add(2);
+
+    assertThatThrownBy(this::createCluster)
+        .hasMessage("CONDITION_FAILED: " + secondNode.getAddress() + ": already in a cluster");
+  }
+
   private void createCluster() {
     List<String> addresses = List.of(secondNode.getAddress(), firstNode.getAddress());
     ClusterInitializer.createCluster(RaftGraphClient.newBuilder(addresses), addresses, 2, 2);
