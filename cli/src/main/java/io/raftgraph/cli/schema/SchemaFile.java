@@ -5,9 +5,11 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.dataformat.yaml.YAMLFactory;
 import com.fasterxml.jackson.dataformat.yaml.YAMLGenerator;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import com.fasterxml.jackson.dataformat.yaml.YAMLParser;
+import com.fasterxml.jackson.dataformat.yaml.util.StringQuotingChecker;
 import io.raftgraph.cli.common.CommandException;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.Schema;
@@ -20,11 +22,19 @@ import java.nio.file.Path;
 public final class SchemaFile {
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final YAMLMapper YAML =
-      YAMLMapper.builder()
+      YAMLMapper.builder(YAMLFactory.builder().stringQuotingChecker(new NameQuoting()).build())
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
           .enable(YAMLGenerator.Feature.MINIMIZE_QUOTES)
           .disable(YAMLGenerator.Feature.WRITE_DOC_START_MARKER)
           .build();
+
+  /** Outside double quotes, YAML would fold a name's U+0085 into a space. */
+  private static final class NameQuoting extends StringQuotingChecker.Default {
+    @Override
+    public boolean needToQuoteName(String name) {
+      return super.needToQuoteName(name) || name.chars().anyMatch(Character::isISOControl);
+    }
+  }
 
   private SchemaFile() {}
 

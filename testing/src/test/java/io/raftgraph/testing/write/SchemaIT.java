@@ -119,6 +119,8 @@ class SchemaIT {
             "*d",
             " é😀 ",
             "e\nf\u0085\u2028",
+            "e\u0085f",
+            "e\u2028f",
             "<<",
             "\u0000\uFEFF",
             "g".repeat(255))) {
