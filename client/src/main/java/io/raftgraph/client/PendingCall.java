@@ -201,6 +201,9 @@ final class PendingCall {
     } else if (failure.getCode() == ErrorCode.OUTCOME_UNKNOWN
         || failure.getCode() == ErrorCode.PARTIALLY_APPLIED) {
       firstAttemptTimeListener = null;
+    } else if (failure.getCode() == ErrorCode.UNAVAILABLE) {
+      // After a clock error, the time of an idle client can be too far ahead.
+      needsFirstAttemptTime = true;
     }
     error = AttemptErrors.mergeErrors(error, failure);
     wasOverloaded = failure.getCode() == ErrorCode.OVERLOADED;
@@ -237,7 +240,7 @@ final class PendingCall {
     if (timeMs != 0) {
       needsFirstAttemptTime = false;
       WriteRequest identity = WriteRequest.newBuilder().setFirstAttemptTimeMs(timeMs).build();
-      request = EncodedWrites.appendIdentity(request, request.length, identity);
+      request = EncodedWrites.appendIdentity(request, memoryBytes - OVERHEAD_BYTES, identity);
       firstAttemptTimeListener.accept(timeMs);
     }
   }

@@ -50,6 +50,20 @@ class FirstAttemptTimeTest {
         .containsExactlyInAnyOrder(false, true);
   }
 
+  /** Retry time runs slower after a clock error, so an idle client's estimate gets ahead. */
+  @Test
+  void newWriteReplacesItsTimeAfterAnUnavailableError() {
+    nodes.scriptResults(
+        FakeNode.createFailure(ErrorCode.UNAVAILABLE),
+        BatchResult.newBuilder().setWrite(WriteResponse.getDefaultInstance()));
+
+    client.write(WRITE);
+
+    assertThat(nodes.getCalls())
+        .extracting(call -> call.getWrite().getFirstAttemptTimeMs() >= LATER_TIME_MS)
+        .containsExactlyInAnyOrder(false, true);
+  }
+
   @Test
   void retryRequestHasTheReplacedTime() {
     nodes.scriptResults(EXPIRED, UNKNOWN);
