@@ -215,7 +215,7 @@ public final class ClusterClock {
     return isConfirmed;
   }
 
-  /** Returns by how much cluster time may be behind the majority's clocks until it is confirmed. */
+  /** Returns by how much cluster time may be behind the majority's clocks. */
   long getMaxLagMs() {
     return maxLagMs;
   }
@@ -288,7 +288,9 @@ public final class ClusterClock {
     lastUpdateMs = nowMs;
     boolean hasMajorityTime = isEstablished || hasInitialTime || median.isDetermined();
     long sampledLagMs = median.hasQuorum ? median.upperMs - clusterOffsetMs : UNBOUNDED_LAG_MS;
-    maxLagMs = hasMajorityTime ? 0 : sampledLagMs;
+    // Cluster time follows a forward jump of most clocks, as after a suspension, only with a delay.
+    long pendingStepMs = median.hasQuorum ? Math.max(0, median.lowerMs - clusterOffsetMs) : 0;
+    maxLagMs = hasMajorityTime ? pendingStepMs : sampledLagMs;
     isConfirmed = hasMajorityTime;
     isPublishable =
         isConfirmed || (median.hasQuorum && nowMs - firstUpdateMs >= SAMPLE_LIFETIME_MS);

@@ -11,12 +11,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Logs the periods in which a shard's commit times may have been too early, because no majority of
- * the clocks had confirmed cluster time. A start by time within such a period moves back.
+ * the clocks had confirmed cluster time, or because a majority was ahead of it. A start by time
+ * within such a period moves back.
  */
 public final class HeldBackTimes {
   private static final String KEY = "clock/held-back-times";
   private static final int MAX_PERIOD_COUNT = 16;
   private static final long NO_END = Long.MAX_VALUE;
+
+  /** Bounds the time from a jump of the wall clocks until {@link #updatePeriods} sees it. */
+  private static final long MAX_DETECTION_DELAY_MS = 5000;
 
   /**
    * No change of the period has a commit time before {@code startMs}, a true time after {@code
@@ -28,6 +32,12 @@ public final class HeldBackTimes {
           Math.min(startMs, other.startMs),
           Math.max(endMs, other.endMs),
           Math.max(maxLagMs, other.maxLagMs));
+    }
+
+    /** Ends a running period, and one whose end came from clocks that were ahead. */
+    Period limitEnd(long nowMs) {
+      boolean isEndAhead = startMs < nowMs && endMs - nowMs > ClusterClock.TOLERANCE_MS;
+      return endMs == NO_END || isEndAhead ? new Period(startMs, nowMs, maxLagMs) : this;
     }
   }
 
@@ -53,13 +63,19 @@ public final class HeldBackTimes {
     return startTimeMs;
   }
 
-  /** Ends the running period, if there is one. {@code confirmedTimeMs} is cluster time. */
-  public static void endPeriod(Evaluator evaluator, long confirmedTimeMs) {
+  /** Must be called each second on a leader whose clock is confirmed. */
+  public static void updatePeriods(Evaluator evaluator, ClusterClock clock) {
+    // In this order, a concurrent step cannot pair an early time with no lag.
+    long maxLagMs = clock.getMaxLagMs();
+    long nowMs = clock.getTimeMs();
+    if (maxLagMs > ClusterClock.TOLERANCE_MS) {
+      extendPeriod(evaluator, nowMs - MAX_DETECTION_DELAY_MS, maxLagMs);
+      return;
+    }
     List<Period> periods = decodePeriods(evaluator.getSystemValue(KEY));
-    if (isRunning(periods)) {
-      Period last = periods.removeLast();
-      periods.add(new Period(last.startMs, confirmedTimeMs, last.maxLagMs));
-      logPeriods(evaluator, periods);
+    List<Period> endedPeriods = periods.stream().map(period -> period.limitEnd(nowMs)).toList();
+    if (!endedPeriods.equals(periods)) {
+      logPeriods(evaluator, endedPeriods);
     }
   }
 
@@ -73,15 +89,20 @@ public final class HeldBackTimes {
 
   /** Must be called for each new entry, before its first change. */
   public void recordEntry(Evaluator evaluator) {
-    if (entryMaxLagMs <= ClusterClock.TOLERANCE_MS || entryTimeMs == 0) {
-      return;
+    if (entryMaxLagMs > ClusterClock.TOLERANCE_MS && entryTimeMs != 0) {
+      extendPeriod(evaluator, entryTimeMs, entryMaxLagMs);
     }
+  }
+
+  private static void extendPeriod(Evaluator evaluator, long startMs, long maxLagMs) {
+    // A new entry may itself log a period, which this one must include.
+    evaluator.openEntry();
     List<Period> periods = decodePeriods(evaluator.getSystemValue(KEY));
     // The headroom keeps the noise of the clock samples out of the log.
-    Period period = new Period(entryTimeMs, NO_END, entryMaxLagMs + ClusterClock.TOLERANCE_MS);
+    Period period = new Period(startMs, NO_END, maxLagMs + ClusterClock.TOLERANCE_MS);
     if (isRunning(periods)) {
       Period last = periods.removeLast();
-      if (last.startMs <= entryTimeMs && last.maxLagMs >= entryMaxLagMs) {
+      if (last.startMs <= startMs && last.maxLagMs >= maxLagMs) {
         return;
       }
       period = period.merge(last);

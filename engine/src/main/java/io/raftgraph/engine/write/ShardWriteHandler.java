@@ -73,7 +73,7 @@ final class ShardWriteHandler {
     for (Replica replica : replicas.getAll()) {
       if (replica.isWritable() && clock.isConfirmed()) {
         resetFutureTime(replica);
-        HeldBackTimes.endPeriod(replica.getEvaluator(), clock.getTimeMs());
+        HeldBackTimes.updatePeriods(replica.getEvaluator(), clock);
       }
       window.expireOutcomes(replica);
     }

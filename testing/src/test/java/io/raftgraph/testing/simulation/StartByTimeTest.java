@@ -50,6 +50,39 @@ final class StartByTimeTest {
     assertThat(readLabels(putVertex("early"))).containsExactly("early");
   }
 
+  /** The wall clocks also jump ahead of cluster time when all machines resume from a suspension. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 500, 5000})
+  void forwardJumpOfAllClocksHidesNoChange(int writeDelayMs) {
+    cluster.runFor(Duration.ofSeconds(10));
+    setClockErrors(Duration.ofSeconds(-40));
+    cluster.runFor(Duration.ofMinutes(2));
+    setClockErrors(Duration.ZERO);
+    cluster.runFor(Duration.ofMillis(writeDelayMs));
+
+    long heldBackTimeMs = putVertex("held-back");
+    cluster.runFor(Duration.ofSeconds(4));
+    assertThat(readLabels(heldBackTimeMs)).containsExactly("held-back");
+
+    cluster.runFor(Duration.ofSeconds(70));
+    long confirmedTimeMs = putVertex("confirmed");
+    assertThat(readLabels(heldBackTimeMs)).containsExactly("held-back", "confirmed");
+    assertThat(readLabels(confirmedTimeMs)).containsExactly("confirmed");
+  }
+
+  @Test
+  void startIsExactAgainAfterAllClocksWereAhead() {
+    cluster.runFor(Duration.ofSeconds(10));
+    setClockErrors(Duration.ofDays(1));
+    cluster.runFor(Duration.ofSeconds(10));
+    putVertex("before");
+    cluster.runFor(Duration.ofSeconds(70));
+    setClockErrors(Duration.ZERO);
+    cluster.runFor(Duration.ofSeconds(80));
+
+    assertThat(readLabels(putVertex("after"))).endsWith("after").doesNotContain("before");
+  }
+
   @Test
   void timeInSecondsIsRefused() {
     var subscriber =
@@ -57,6 +90,12 @@ final class StartByTimeTest {
     cluster.runFor(Duration.ofSeconds(3));
 
     assertThat(subscriber.error.getMessage()).contains("from_time_ms", "seconds");
+  }
+
+  private void setClockErrors(Duration error) {
+    for (int nodeId = 1; nodeId <= BlockingCluster.NODE_COUNT; nodeId++) {
+      cluster.setClockError(nodeId, error);
+    }
   }
 
   /** Returns a true time shortly before the write. */
