@@ -27,22 +27,32 @@ final class EdgePage {
    * @param minIndex a lower bound of the log index at which the page was read
    * @param maxIndex an upper bound of it
    * @param isListChanged whether this page or an earlier one reported {@code list_changed}
+   * @param historyId changes with a restore or a rebuild, after which log indexes are reused
    */
   private record PageEnd(
-      EdgePosition position, long minIndex, long maxIndex, boolean isListChanged) {
+      EdgePosition position, long minIndex, long maxIndex, boolean isListChanged, long historyId) {
     /** A token of release 0.3.0 or earlier has only the position. */
     static PageEnd readFrom(WireReader input) {
       EdgePosition position = EdgePosition.readFrom(input);
       PageToken.validateVertex(position.neighbor());
       return input.hasRemaining()
-          ? new PageEnd(position, input.readVarint(), input.readVarint(), input.readBoolean())
-          : new PageEnd(position, 0, 0, false);
+          ? new PageEnd(
+              position,
+              input.readVarint(),
+              input.readVarint(),
+              input.readBoolean(),
+              input.readLong())
+          : new PageEnd(position, 0, 0, true, 0);
     }
 
     WireWriter encode() {
       WireWriter output = new WireWriter();
       position.writeTo(output);
-      return output.writeVarint(minIndex).writeVarint(maxIndex).writeBoolean(isListChanged);
+      return output
+          .writeVarint(minIndex)
+          .writeVarint(maxIndex)
+          .writeBoolean(isListChanged)
+          .writeLong(historyId);
     }
   }
 
@@ -51,6 +61,7 @@ final class EdgePage {
   private final SliceTable start;
   private final @Nullable PageEnd previousEnd;
   private final Consumer<Hop> onComplete;
+  private final long historyId;
   private long minIndex;
   private long maxIndex;
 
@@ -71,6 +82,7 @@ final class EdgePage {
             ? null
             : PageToken.decode(request.getPageToken(), query, PageEnd::readFrom);
     this.onComplete = onComplete;
+    this.historyId = execution.getResources().loop.getTopology().getBookmarkHistoryId();
   }
 
   /** Expands {@code start} by one page, and writes {@code next_page_token} if there is another. */
@@ -97,7 +109,7 @@ final class EdgePage {
     minIndex = execution.getMinReadIndex(shard);
     maxIndex = Math.max(minIndex, execution.getObservedIndexes().getMaxIndex(shard));
     PageEnd end = previousEnd;
-    if (end == null || end.isListChanged()) {
+    if (end == null || end.isListChanged() || end.historyId() != historyId) {
       finishPage(hop, end != null);
       return;
     }
@@ -106,6 +118,7 @@ final class EdgePage {
         execution.getOptions().consistency() == Consistency.LEADER
             ? 0
             : Math.max(maxIndex, end.maxIndex());
+    execution.setPreferredFollowerIndex(minAppliedIndex);
     new Scatter(
             execution,
             start,
@@ -132,7 +145,8 @@ final class EdgePage {
         execution,
         (_, edge) -> {
           if (status == EdgeListReader.LIMITED && !edge.hasNext()) {
-            PageEnd end = new PageEnd(edge.getPosition(), minIndex, maxIndex, isListChanged);
+            PageEnd end =
+                new PageEnd(edge.getPosition(), minIndex, maxIndex, isListChanged, historyId);
             PageToken.writeField(query, end.encode(), execution.getResponse());
           }
         },

@@ -55,6 +55,7 @@ final class QueryExecution {
   private final @Nullable QueryProfiler profiler;
 
   private final ReadBarrier.RequestStart start;
+  private long preferredFollowerIndex;
   private final Consumer<QueryExecution> plan;
 
   /** The claims that were not confirmed when they arrived. */
@@ -155,6 +156,15 @@ final class QueryExecution {
   /** Returns the index that a replica of {@code shard} must have applied for a follower read. */
   long getBookmarkIndex(int shard) {
     return bookmark == null ? 0 : bookmark.getIndex(shard);
+  }
+
+  /** Makes the later follower reads wait briefly for a replica that is below {@code index}. */
+  void setPreferredFollowerIndex(long index) {
+    preferredFollowerIndex = index;
+  }
+
+  long getPreferredFollowerIndex() {
+    return preferredFollowerIndex;
   }
 
   long getDeadlineNs() {

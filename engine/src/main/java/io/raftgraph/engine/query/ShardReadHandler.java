@@ -95,7 +95,18 @@ final class ShardReadHandler {
       replica.awaitLeaderRead(this);
     }
 
-    void awaitBookmark(long position, long bookmarkDeadlineNs) {
+    void awaitLagBound(long bookmarkPosition, long bookmarkDeadlineNs) {
+      if (!replica.isCurrent()) {
+        caller.redirect();
+      } else if (replica.getRaft().hasLooseLagBound() || replica.getLagMs() == Long.MAX_VALUE) {
+        replica.tightenLagBound(
+            bookmarkDeadlineNs, () -> awaitBookmark(bookmarkPosition, bookmarkDeadlineNs));
+      } else {
+        awaitBookmark(bookmarkPosition, bookmarkDeadlineNs);
+      }
+    }
+
+    private void awaitBookmark(long position, long bookmarkDeadlineNs) {
       int bookmarkEpoch = BookmarkPositions.getEpoch(position);
       int appliedEpoch = BookmarkPositions.getEpoch(BookmarkPositions.getAppliedPosition(replica));
       if (bookmarkEpoch == appliedEpoch) {
@@ -319,6 +330,7 @@ final class ShardReadHandler {
       output
           .writeByte(FOLLOWER_READ)
           .writeVarint(execution.getBookmarkIndex(shard))
+          .writeVarint(execution.getPreferredFollowerIndex())
           .writeLong(execution.getOptions().maxLagMs());
     }
   }
@@ -388,15 +400,16 @@ final class ShardReadHandler {
       }
     } else if (replica.isCurrent()) {
       long bookmarkPosition = request.readVarint();
+      long preferredIndex = request.readVarint();
       Task task = new Task(replica, caller, deadlineNs, request.readLong(), request);
       // A quarter of the remaining time leaves enough for the other replicas.
       long timeoutNs = Math.min(BOOKMARK_TIMEOUT_NS, remainingNs / 4);
       long bookmarkDeadlineNs = loop.getNowNs() + timeoutNs;
-      if (replica.getRaft().hasLooseLagBound() || replica.getLagMs() == Long.MAX_VALUE) {
-        replica.tightenLagBound(
-            bookmarkDeadlineNs, () -> task.awaitBookmark(bookmarkPosition, bookmarkDeadlineNs));
+      if (preferredIndex > replica.getAppliedIndex()) {
+        Runnable next = () -> task.awaitLagBound(bookmarkPosition, bookmarkDeadlineNs);
+        replica.awaitApplied(preferredIndex, bookmarkDeadlineNs, Waiter.of(next, next));
       } else {
-        task.awaitBookmark(bookmarkPosition, bookmarkDeadlineNs);
+        task.awaitLagBound(bookmarkPosition, bookmarkDeadlineNs);
       }
     } else {
       caller.redirect();

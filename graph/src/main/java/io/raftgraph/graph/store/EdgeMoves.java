@@ -43,8 +43,13 @@ public final class EdgeMoves {
   public void setLogIndex(long index) {
     logIndex = index;
     firstLogIndex = Math.min(firstLogIndex, index);
+    indexMoves();
+  }
+
+  /** Assigns the last applied entry to the moves that have no log index yet. */
+  void indexMoves() {
     for (; indexedMoveCount < totalMoveCount; indexedMoveCount++) {
-      moves[getOffset(indexedMoveCount) + LOG_INDEX] = index;
+      moves[getOffset(indexedMoveCount) + LOG_INDEX] = logIndex;
     }
   }
 

@@ -93,6 +93,7 @@ public final class GraphStore extends GraphView implements AutoCloseable {
       update.run();
       if (isShared && lock.getWriteDepth() == 1) {
         applyQueue();
+        edgeMoves.indexMoves();
       }
     } catch (RuntimeException | Error e) {
       updateFailure =

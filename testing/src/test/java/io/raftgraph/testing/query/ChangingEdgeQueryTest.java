@@ -140,6 +140,73 @@ final class ChangingEdgeQueryTest {
     assertThat(edges.size() != 4).isEqualTo(isListChanged);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"LEADER", "FOLLOWER"})
+  void moveBeforeTheFirstPageIsNotReported(String consistency) {
+    cluster.write(List.of(createPayment(1, 10, 1), createPayment(2, 20, 1)));
+    cluster.runFor(Duration.ofSeconds(2));
+    // A loop has no mirror, whose progress would be logged in a later entry.
+    cluster.write(List.of(createPayment(0, 5, 1)));
+    cluster.write(List.of(createPayment(0, 30, 1)));
+    cluster.runFor(Duration.ofSeconds(1));
+
+    TraverseRequest request = createPagedTraversal(consistency);
+    assertThat(readSecondPage(1, request, cluster.traverse(request)).getListChanged()).isFalse();
+  }
+
+  @Test
+  void followerThatIsBehindThePreviousPageReportsNoChange() {
+    cluster.write(List.of(createPayment(1, 10, 1), createPayment(2, 20, 1)));
+    int shard = cluster.write(List.of(createPayment(1, 10, 2))).getResults(0).getShard();
+    cluster.runFor(Duration.ofSeconds(2));
+    int leader = cluster.findLeader(shard).orElseThrow();
+    int follower = leader % BlockingCluster.NODE_COUNT + 1;
+    cluster.setNetworkDelay(follower, Duration.ofMillis(20));
+    cluster.call(
+        leader,
+        Mutations.createRequest(Mutations.putVertex(START, Map.of("risk", 1))),
+        WriteResponse.parser());
+
+    TraverseRequest request = createPagedTraversal("FOLLOWER");
+    TraverseResponse firstPage = cluster.call(leader, request, TraverseResponse.parser());
+    assertThat(cluster.getReplica(follower, shard).getAppliedIndex())
+        .isLessThan(firstPage.getShards(0).getAppliedIndex());
+    assertThat(readSecondPage(follower, request, firstPage).getListChanged()).isFalse();
+  }
+
+  @Test
+  void pageAfterARebuildIsReported() {
+    cluster.write(List.of(createPayment(1, 10, 1), createPayment(2, 20, 1)));
+    cluster.runFor(Duration.ofSeconds(1));
+    cluster.isolateNode(3);
+    cluster.runFor(Duration.ofSeconds(10));
+    // The rebuild loses these moves, so payee 1 returns to the part that is still unread.
+    for (int timestampMs = 30; timestampMs < 100; timestampMs++) {
+      cluster.call(
+          1, Mutations.createRequest(createPayment(1, timestampMs, 1)), WriteResponse.parser());
+    }
+    TraverseRequest request = createPagedTraversal("LEADER");
+    TraverseResponse firstPage = cluster.call(1, request, TraverseResponse.parser());
+    cluster.forceLeader(3);
+    cluster.runFor(Duration.ofSeconds(5));
+
+    assertThat(readSecondPage(3, request, firstPage).getListChanged()).isTrue();
+  }
+
+  private static TraverseRequest createPagedTraversal(String consistency) {
+    return parseTraversal(
+        "'result': 'EDGES', 'steps': [{}], 'page_size': 1, 'consistency': '%s'"
+            .formatted(consistency));
+  }
+
+  private TraverseResponse readSecondPage(
+      int nodeId, TraverseRequest request, TraverseResponse firstPage) {
+    return cluster.call(
+        nodeId,
+        request.toBuilder().setPageToken(firstPage.getNextPageToken()).build(),
+        TraverseResponse.parser());
+  }
+
   private List<byte[]> readDuringWrites(MessageLite read, IntFunction<List<Mutation>> createWrite) {
     List<CompletableFuture<byte[]>> responses = new ArrayList<>();
     for (int round = 0; round < 20; round++) {
