@@ -6,9 +6,12 @@ import io.raftgraph.graph.outcome.OutcomeTable;
 import io.raftgraph.graph.state.Evaluator;
 import io.raftgraph.graph.state.RebuildTimes;
 import io.raftgraph.graph.state.ShardState;
+import io.raftgraph.graph.state.SystemValue;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.wire.WireReader;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -24,6 +27,9 @@ final class DeduplicationWindow {
 
   /** Lets one log record cover the attempt times of this period. */
   private static final long OUTCOME_TIME_HEADROOM_MS = 1000;
+
+  private static final List<String> LEGACY_KEY_PREFIXES =
+      List.of("write/attempt-time-skew/", "write/repeated-times");
 
   private final ClusterClock clock;
   private final long windowMs;
@@ -113,9 +119,25 @@ final class DeduplicationWindow {
             Math.max(state.getOutcomesExpiredThroughMs(), RebuildTimes.read(state).attemptTimeMs())
                 + 1,
             outcomes.getLatestTimeMs() - maxLeadMs - OUTCOME_TIME_HEADROOM_MS));
-    if (replica.isWritable()) {
+    if (replica.isWritable() && !hasLegacyFutureAttempts(state)) {
       long heldThroughMs = outcomes.getTimeHeldAt(nowNs - TimeUnit.MILLISECONDS.toNanos(windowMs));
       replica.getEvaluator().expireOutcomes(Math.min(heldThroughMs, windowStart.getTimeMs()));
     }
+  }
+
+  /**
+   * Releases up to 0.3.0 gave an outcome its logged time even if its attempt time was later, and
+   * stored a bound of such attempt times in the last long of a system value.
+   */
+  private boolean hasLegacyFutureAttempts(ShardState state) {
+    long minTimeMs = windowStart.getTimeMs() - ClusterClock.TOLERANCE_MS;
+    // A later bound comes from clocks that were far ahead, and must not stop expiry.
+    long maxTimeMs = clock.getRetryTimeMs() + 2 * maxLeadMs;
+    return LEGACY_KEY_PREFIXES.stream()
+        .flatMap(prefix -> state.listSystemValues(prefix).values().stream())
+        .map(SystemValue::bytes)
+        .mapToLong(
+            bytes -> new WireReader().wrap(bytes, bytes.length - Long.BYTES, Long.BYTES).readLong())
+        .anyMatch(timeMs -> timeMs > minTimeMs && timeMs <= maxTimeMs);
   }
 }

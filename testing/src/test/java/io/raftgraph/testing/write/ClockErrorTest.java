@@ -15,6 +15,7 @@ import io.raftgraph.protocol.v1.StatusResponse;
 import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.protocol.v1.WriteRequest;
 import io.raftgraph.protocol.v1.WriteResponse;
+import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.testing.simulation.BlockingCluster;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -247,6 +248,26 @@ final class ClockErrorTest {
     assertThatThrownBy(() -> sendStampedPayment("far ahead", 360_000))
         .hasMessageStartingWith("UNAVAILABLE: first_attempt_time_ms");
     assertThat(cluster.getChanges(0)).isEmpty();
+  }
+
+  /** Release 0.3.0 logged such an outcome with the present time, and the later time separately. */
+  @ParameterizedTest
+  @ValueSource(strings = {"write/attempt-time-skew/262144", "write/repeated-times"})
+  void outcomeOfAnEarlierReleaseStaysUntilItsFutureAttemptTimeIsRefused(String key) {
+    cluster.runFor(RESTART_TIME);
+    WriteRequest payment = sendStampedPayment();
+    long attemptTimeMs = payment.getFirstAttemptTimeMs() + 120_000;
+    WireWriter value = new WireWriter();
+    if (key.endsWith("times")) {
+      value.writeLong(payment.getFirstAttemptTimeMs());
+    }
+    cluster
+        .getReplica(cluster.findLeader(0).orElseThrow(), 0)
+        .getEvaluator()
+        .setSystemValue(key, value.writeLong(attemptTimeMs).toByteArray());
+
+    assertDuplicateAndThenRefused(
+        payment.toBuilder().setFirstAttemptTimeMs(attemptTimeMs).build(), Duration.ofMinutes(8));
   }
 
   /** Resends {@code payment} every 5 s. It must be a duplicate for 4 minutes, and never applied. */
