@@ -45,3 +45,22 @@ The same command for `78785b78`. No run had a violation. In each pair, 0.3.0 use
 | Check p99, ms | 21.4 | 17.4 | 12.8 | 14.2 | 11.9 | 14.0 |
 | `timely_check_percent` | 99.982 | 99.881 | 99.999 | 99.958 | 99.997 | 99.995 |
 | Wait for the host's CPUs, s | 107 | 15 | 2 | 11 | 1 | 7 |
+
+## The fence, the new group and import rules, and the schema
+
+`8b6f7cfa` (0.3.0) and `63b746fb` alternated on one 32-vCPU AMD EPYC VM. Each run loses a rack and gets it back. No run had a violation or a failed request,
+and every run missed the limits for timely checks and write p99. No run declares a schema.
+
+```sh
+bin/raftgraph bench payments --profile box --variant production --rate 12000 --scale 0.005 --warm-up 20s --duration 45s --format json
+```
+
+| Field | 0.3.0 | New | 0.3.0 | New | 0.3.0 | New |
+|---|--:|--:|--:|--:|--:|--:|
+| CPU time of the whole run, s | 1,908 | 1,898 | 1,851 | 1,823 | 1,855 | 1,834 |
+| Write p99, ms | 49.7 | 44.0 | 36.1 | 35.8 | 38.4 | 39.4 |
+| Check p99, ms | 43.0 | 40.7 | 31.5 | 30.8 | 34.8 | 35.3 |
+| `timely_check_percent` | 99.451 | 99.348 | 99.741 | 99.756 | 99.663 | 99.567 |
+| Wait for the host's CPUs, s | 61 | 23 | 5 | 3 | 4 | 3 |
+
+The builds differ less than the runs of one build do.
