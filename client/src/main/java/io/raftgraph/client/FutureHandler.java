@@ -9,6 +9,7 @@ import io.raftgraph.protocol.v1.WriteRequest;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Completes the future of a {@link TypedCall} through a {@link CallbackQueue}. */
 final class FutureHandler<R> implements ResponseHandler {
@@ -47,18 +48,38 @@ final class FutureHandler<R> implements ResponseHandler {
 
   @Override
   public void onError(ErrorDetail error) {
-    enqueueCompletion(() -> failFuture(error), 0);
+    enqueueCompletion(createFailureTask(future, error, findRetryRequest(error)), 0);
   }
 
-  /** Fails the future on the calling thread. */
-  void failFuture(ErrorDetail error) {
+  /** Reports that the client did not admit the call. */
+  void reportRefusal(ErrorDetail error) {
+    WriteRequest retryRequest = findRetryRequest(error);
+    long retryBytes = retryRequest == null ? 0 : retryRequest.getSerializedSize();
+    try {
+      callbacks.addRefusal(
+          createFailureTask(future, error, retryRequest), PendingCall.OVERHEAD_BYTES + retryBytes);
+    } catch (RuntimeException rejection) {
+      future.completeExceptionally(rejection);
+    }
+  }
+
+  /** Static, so that the queued task does not retain the request. */
+  private static Runnable createFailureTask(
+      CompletableFuture<?> future, ErrorDetail error, @Nullable WriteRequest retryRequest) {
+    return () ->
+        future.completeExceptionally(
+            retryRequest == null
+                ? new RaftGraphException(error)
+                : new IncompleteWriteException(error, retryRequest));
+  }
+
+  private @Nullable WriteRequest findRetryRequest(ErrorDetail error) {
     boolean isIncomplete =
         error.getCode() == ErrorCode.OUTCOME_UNKNOWN
             || error.getCode() == ErrorCode.PARTIALLY_APPLIED;
-    future.completeExceptionally(
-        isIncomplete && call.request() instanceof WriteRequest write
-            ? new IncompleteWriteException(error, createRetryRequest(write))
-            : new RaftGraphException(error));
+    return isIncomplete && call.request() instanceof WriteRequest write
+        ? createRetryRequest(write)
+        : null;
   }
 
   private WriteRequest createRetryRequest(WriteRequest write) {

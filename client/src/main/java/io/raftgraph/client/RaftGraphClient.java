@@ -402,21 +402,16 @@ public final class RaftGraphClient implements AutoCloseable {
   }
 
   /**
-   * Unless {@code call} is refused at once, adds the task that completes its future to {@code
-   * completions}. The calling thread runs it, so that the I/O thread does not parse the response.
+   * Adds the task that completes the future of {@code call} to {@code completions}. The calling
+   * thread runs it, so that the I/O thread does not parse the response.
    */
   private <R> CompletableFuture<R> sendDeferred(
       TypedCall<R> call, List<CompletableFuture<Runnable>> completions) {
     CompletableFuture<Runnable> completion = new CompletableFuture<>();
-    CompletableFuture<R> result =
-        sendTyped(call, CallbackQueue.createUnbounded(completion::complete));
-    if (!result.isDone()) {
-      completions.add(completion);
-    }
-    return result;
+    completions.add(completion);
+    return sendTyped(call, CallbackQueue.createUnbounded(completion::complete));
   }
 
-  /** Returns a future that has already failed if {@code original} is refused at once. */
   private <R> CompletableFuture<R> sendTyped(TypedCall<R> original, CallbackQueue queue) {
     TypedCall<R> call =
         original.request() instanceof WriteRequest write
@@ -440,7 +435,7 @@ public final class RaftGraphClient implements AutoCloseable {
       refusal = dispatcher.submitCall(pendingCall);
     }
     if (refusal != null) {
-      handler.failFuture(refusal);
+      handler.reportRefusal(refusal);
     }
     return handler.future;
   }

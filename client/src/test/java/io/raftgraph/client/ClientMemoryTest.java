@@ -13,6 +13,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -48,8 +49,10 @@ class ClientMemoryTest {
 
   @Test
   void waitingResultsMakeNewRequestsFailAtOnce() throws InterruptedException {
+    int maxQueuedRefusalCount = (int) CallbackQueue.MAX_REFUSAL_BYTES / PendingCall.OVERHEAD_BYTES;
+    int requestCount = maxQueuedRefusalCount + 200;
     int refusalCount = 0;
-    for (int index = 0; index < 200; index++) {
+    for (int index = 0; index < requestCount; index++) {
       if (client.getAsync(GET).isCompletedExceptionally()) {
         refusalCount++;
       } else {
@@ -57,14 +60,46 @@ class ClientMemoryTest {
       }
     }
 
-    assertThat(callbacks)
-        .hasSize(200 - refusalCount)
-        .hasSizeBetween(1, MAX_IN_FLIGHT_BYTES / PendingCall.OVERHEAD_BYTES);
+    assertThat(callbacks.size()).isEqualTo(requestCount - refusalCount);
+    assertThat(callbacks.size() - maxQueuedRefusalCount)
+        .isBetween(1, MAX_IN_FLIGHT_BYTES / PendingCall.OVERHEAD_BYTES);
     assertThatThrownBy(() -> client.get(GET))
         .hasMessageStartingWith("OVERLOADED")
         .hasMessageContaining("maxInFlightBytes");
     callbacks.forEach(Runnable::run);
     assertThat(client.get(GET).getVersion()).isPositive();
+  }
+
+  /** The loops exceed {@code maxInFlightBytes}, so that the client refuses most requests. */
+  @Test
+  void callbackThatSendsTheNextRequestDoesNotRecurse() throws InterruptedException {
+    List<ClosedLoop> loops = Stream.generate(ClosedLoop::new).limit(500).toList();
+    loops.forEach(ClosedLoop::sendRequest);
+
+    while (loops.stream().mapToInt(loop -> loop.responseCount).sum() < 200) {
+      assertThat(loops.stream().filter(loop -> loop.hasRecursed).count()).isZero();
+      callbacks.take().run();
+    }
+  }
+
+  private final class ClosedLoop {
+    boolean isInCallback;
+    boolean hasRecursed;
+    int responseCount;
+
+    void sendRequest() {
+      client.getAsync(GET).whenComplete((response, failure) -> handleResult(failure == null));
+    }
+
+    private void handleResult(boolean isResponse) {
+      responseCount += isResponse ? 1 : 0;
+      hasRecursed |= isInCallback;
+      if (!hasRecursed) {
+        isInCallback = true;
+        sendRequest();
+        isInCallback = false;
+      }
+    }
   }
 
   @Test
