@@ -8,6 +8,7 @@ import io.raftgraph.protocol.v1.JoinGroupRequest;
 import io.raftgraph.protocol.v1.JoinGroupResponse;
 import io.raftgraph.protocol.v1.StreamBatch;
 import io.raftgraph.protocol.v1.SubscribeRequest.From;
+import io.raftgraph.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -113,6 +114,13 @@ final class GroupExpiryTest {
   void ownerIsRemovedOnlyForItsHandlerTime() {
     assertThat(findOwnerAfterProcessingTimeout(6000)).isEqualTo("owner");
     assertThat(findOwnerAfterProcessingTimeout(6001)).isEqualTo("other");
+  }
+
+  @Test
+  @ExpectedFailure(
+      "a blocked member that sends heartbeats without handler_time_ms keeps its shards")
+  void blockedOwnerWithoutHandlerTimeIsRemoved() {
+    assertThat(findOwnerAfterProcessingTimeout(0)).isEqualTo("other");
   }
 
   private static String findOwnerAfterProcessingTimeout(int handlerTimeMs) {
