@@ -1,11 +1,14 @@
 package io.raftgraph.graph.store;
 
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The latest changes of an edge's timestamp in one store, which move the edge within its list. A
- * paged read uses them to tell whether an edge crossed its position between two pages.
+ * paged read uses them to tell whether an edge crossed its position between two pages. An edge that
+ * one update deletes and puts again also moves.
  *
  * <p>It is bounded and only in memory, so its answers err towards a move. It is guarded like the
  * layers of its {@link GraphStore}.
@@ -34,6 +37,9 @@ public final class EdgeMoves {
 
   private long logIndex;
 
+  /** The edges that the current update has deleted. No reader has seen them absent yet. */
+  private Map<Long, Long> deletedTimestampsByEdgeHash = new HashMap<>();
+
   EdgeMoves() {}
 
   /**
@@ -47,7 +53,7 @@ public final class EdgeMoves {
   }
 
   /** Assigns the last applied entry to the moves that have no log index yet. */
-  void indexMoves() {
+  private void indexMoves() {
     for (; indexedMoveCount < totalMoveCount; indexedMoveCount++) {
       moves[getOffset(indexedMoveCount) + LOG_INDEX] = logIndex;
     }
@@ -102,6 +108,27 @@ public final class EdgeMoves {
     moves[offset + LOG_INDEX] = Long.MAX_VALUE;
     moves[offset + MIN_TIMESTAMP_MS] = Math.min(oldTimeMs, newTimeMs);
     moves[offset + MAX_TIMESTAMP_MS] = Math.max(oldTimeMs, newTimeMs);
+  }
+
+  void addDeletion(long edgeHash, long timestampMs) {
+    deletedTimestampsByEdgeHash.put(edgeHash, timestampMs);
+  }
+
+  boolean hasDeletions() {
+    return !deletedTimestampsByEdgeHash.isEmpty();
+  }
+
+  long getDeletedTimestampMs(long edgeHash, long defaultTimestampMs) {
+    return deletedTimestampsByEdgeHash.getOrDefault(edgeHash, defaultTimestampMs);
+  }
+
+  /** Must be called after all mutations of an update are applied. */
+  void finishUpdate() {
+    indexMoves();
+    if (hasDeletions()) {
+      // Map.clear would keep the capacity of the largest update.
+      deletedTimestampsByEdgeHash = new HashMap<>();
+    }
   }
 
   private static int getOffset(long move) {

@@ -91,9 +91,9 @@ public final class GraphStore extends GraphView implements AutoCloseable {
     lock.lockWrite();
     try {
       update.run();
-      if (isShared && lock.getWriteDepth() == 1) {
+      if ((isShared || edgeMoves.hasDeletions()) && lock.getWriteDepth() == 1) {
         applyQueue();
-        edgeMoves.indexMoves();
+        edgeMoves.finishUpdate();
       }
     } catch (RuntimeException | Error e) {
       updateFailure =

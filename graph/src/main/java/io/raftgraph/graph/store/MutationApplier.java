@@ -111,14 +111,27 @@ final class MutationApplier {
     }
     record.wrap(array, bodyOffset);
     long oldTimestampMs = kind == INSERT_EDGE ? record.timestampMs : removeExistingEdge(store);
-    if (kind != DELETE_EDGE) {
-      if (oldTimestampMs != record.timestampMs) {
-        recordMove(store, oldTimestampMs);
-      }
-      store.deltas[0].insertEdge(
-          list, nodes[edgeIndex], blocks[edgeIndex], record, store.labels, loader);
+    EdgeMoves moves = store.getEdgeMoves();
+    if (kind == DELETE_EDGE) {
+      moves.addDeletion(hashEdge(array, offset + 1), oldTimestampMs);
+      return end;
     }
+    if (oldTimestampMs == record.timestampMs && moves.hasDeletions()) {
+      oldTimestampMs = moves.getDeletedTimestampMs(hashEdge(array, offset + 1), oldTimestampMs);
+    }
+    if (oldTimestampMs != record.timestampMs) {
+      recordMove(store, oldTimestampMs);
+    }
+    store.deltas[0].insertEdge(
+        list, nodes[edgeIndex], blocks[edgeIndex], record, store.labels, loader);
     return end;
+  }
+
+  /**
+   * Hashes {@link #list}, which starts at {@code idOffset}, and the identity of {@link #record}.
+   */
+  private long hashEdge(byte[] array, int idOffset) {
+    return 31 * Slice.hash64(array, idOffset, list.end() - idOffset) + record.hashIdentity();
   }
 
   private void setVertex(GraphStore store, byte[] array, int versionOffset, int end) {

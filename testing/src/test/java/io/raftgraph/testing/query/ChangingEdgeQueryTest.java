@@ -140,6 +140,44 @@ final class ChangingEdgeQueryTest {
     assertThat(edges.size() != 4).isEqualTo(isListChanged);
   }
 
+  /** The first page has the payment at time 20, and the second one that at 10. */
+  @ParameterizedTest
+  @CsvSource({
+    "LEADER, 1, 50, true",
+    "LEADER, 2, 5, true",
+    "FOLLOWER, 1, 50, true",
+    "LEADER, 1, 15, false"
+  })
+  void deleteAndPutInOneRequestIsAMove(
+      String consistency, int payee, long newTimestampMs, boolean isListChanged) {
+    cluster.write(List.of(createPayment(1, 10, 1), createPayment(2, 20, 1)));
+    cluster.runFor(Duration.ofSeconds(1));
+    TraverseRequest request = createPagedTraversal(consistency);
+    TraverseResponse firstPage = cluster.traverse(request);
+
+    List<Mutation> mutations = new ArrayList<>(List.of(createDeletion(payee)));
+    // These separate the two mutations by more than a batch of the store.
+    IntStream.range(100, 300).forEach(other -> mutations.add(createPayment(other, 1, 1)));
+    mutations.add(createPayment(payee, newTimestampMs, 2));
+    cluster.write(mutations);
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(readSecondPage(1, request, firstPage).getListChanged()).isEqualTo(isListChanged);
+  }
+
+  @Test
+  void deletionAndNewEdgesAreNotReported() {
+    cluster.write(List.of(createPayment(1, 10, 1), createPayment(2, 20, 1)));
+    TraverseRequest request = createPagedTraversal("LEADER");
+    TraverseResponse firstPage = cluster.traverse(request);
+
+    cluster.write(List.of(createDeletion(1), createPayment(3, 50, 1)));
+    cluster.runFor(Duration.ofSeconds(1));
+    cluster.write(List.of(createPayment(1, 50, 1)));
+
+    assertThat(readSecondPage(1, request, firstPage).getListChanged()).isFalse();
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"LEADER", "FOLLOWER"})
   void moveBeforeTheFirstPageIsNotReported(String consistency) {
@@ -221,6 +259,10 @@ final class ChangingEdgeQueryTest {
       cluster.runUntil(() -> responses.stream().allMatch(CompletableFuture::isDone));
     }
     return responses.stream().map(CompletableFuture::resultNow).toList();
+  }
+
+  private static Mutation createDeletion(int payee) {
+    return Mutations.deleteEdge(START, "paid", createAccount(payee), "");
   }
 
   private static Mutation createPayment(int payee, long timestampMs, long amount) {
