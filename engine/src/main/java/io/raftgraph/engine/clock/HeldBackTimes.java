@@ -53,8 +53,12 @@ public final class HeldBackTimes {
   /**
    * Returns a commit time that no change has preceded whose true time is at least {@code timeMs}.
    */
-  public static long getStartTimeMs(ShardState state, long timeMs) {
+  public static long getStartTimeMs(ShardState state, ClusterClock clock, long timeMs) {
     long startTimeMs = timeMs;
+    // The period of a recent jump is not logged yet.
+    if (Math.max(clock.getWallClockErrorMs(), clock.getMaxLagMs()) > ClusterClock.TOLERANCE_MS) {
+      startTimeMs = Math.min(timeMs, clock.getTimeMs() - MAX_DETECTION_DELAY_MS);
+    }
     for (Period period : decodePeriods(state.getSystemValue(KEY))) {
       if (period.startMs < timeMs && timeMs <= period.endMs) {
         startTimeMs = Math.min(startTimeMs, Math.max(period.startMs, timeMs - period.maxLagMs));

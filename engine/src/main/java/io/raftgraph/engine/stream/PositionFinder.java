@@ -95,7 +95,7 @@ final class PositionFinder {
                 searchInBackground(
                     replica,
                     caller,
-                    HeldBackTimes.getStartTimeMs(replica.getState(), timeMs),
+                    HeldBackTimes.getStartTimeMs(replica.getState(), clock, timeMs),
                     clock.getTimeMs()),
             caller::redirect));
   }

@@ -70,6 +70,30 @@ final class StartByTimeTest {
     assertThat(readLabels(confirmedTimeMs)).containsExactly("confirmed");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 300, 600, 900, 1200, 1500})
+  void startDirectlyAfterAForwardJumpHidesNoChange(int writeDelayMs) {
+    cluster.runFor(Duration.ofSeconds(10));
+    setClockErrors(Duration.ofSeconds(-40));
+    cluster.runFor(Duration.ofMinutes(2));
+    setClockErrors(Duration.ZERO);
+    cluster.runFor(Duration.ofMillis(writeDelayMs));
+
+    assertThat(readLabels(putVertex("held-back"))).containsExactly("held-back");
+  }
+
+  @Test
+  @ExpectedFailure("a node whose clock stays slow notices the jump of the others after a second")
+  void nodeWhoseClockDidNotJumpHidesNoChange() {
+    cluster.runFor(Duration.ofSeconds(10));
+    setClockErrors(Duration.ofSeconds(-40));
+    cluster.runFor(Duration.ofMinutes(2));
+    setClockErrors(Duration.ZERO);
+    cluster.setClockError(1, Duration.ofSeconds(-40));
+
+    assertThat(readLabels(putVertex("held-back"))).containsExactly("held-back");
+  }
+
   @Test
   void startIsExactAgainAfterAllClocksWereAhead() {
     cluster.runFor(Duration.ofSeconds(10));
