@@ -3,12 +3,13 @@ package io.raftgraph.engine.membership;
 import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.protocol.v1.NodeInfo;
 import io.raftgraph.protocol.v1.ShardPlacement;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
-import java.util.function.Predicate;
+import java.util.function.IntUnaryOperator;
 
 /**
  * Decides the next moves: first off dead and draining nodes, then into further racks, then toward
@@ -32,7 +33,7 @@ final class MovePlanner {
       abandonStalledMove(shard);
       for (int nodeId : map.getPlacements().get(shard).getNodesList()) {
         if (mustEvacuate(nodeId)) {
-          startMove(shard, nodeId, Integer.MAX_VALUE, _ -> true);
+          startMove(shard, nodeId, Integer.MAX_VALUE, Integer.MIN_VALUE);
         }
       }
     }
@@ -67,7 +68,7 @@ final class MovePlanner {
     spreadAcrossRacks();
     for (int shard = 0; shard < map.getShardCount(); shard++) {
       for (int nodeId : map.getPlacements().get(shard).getNodesList()) {
-        startMove(shard, nodeId, map.getReplicaCount(nodeId) - 2, _ -> true);
+        startMove(shard, nodeId, map.getReplicaCount(nodeId) - 2, 0);
       }
     }
     if (map.getPlacements().stream()
@@ -89,7 +90,7 @@ final class MovePlanner {
   }
 
   /**
-   * Moves replicas that share a rack to racks that their group lacks. A destination may exceed the
+   * Moves replicas out of the rack that holds most of their group. A destination may exceed the
    * average replica count only by one, so that a small rack does not receive every shard.
    */
   private void spreadAcrossRacks() {
@@ -97,34 +98,41 @@ final class MovePlanner {
         (int) map.getNodes().stream().filter(node -> !mustEvacuate(node.getId())).count();
     for (int shard = 0; shard < map.getPlacements().size(); shard++) {
       List<Integer> voters = map.getPlacements().get(shard).getNodesList();
-      List<String> racks = voters.stream().map(nodeId -> map.getNode(nodeId).getRack()).toList();
       int maxReplicaCount =
           shard == map.getShardCount()
               ? Integer.MAX_VALUE
               : Math.ceilDiv(voters.size() * map.getShardCount(), Math.max(1, nodeCount));
-      for (int rank = voters.size() - 1; rank > 0; rank--) {
-        if (racks.indexOf(racks.get(rank)) < rank) {
-          startMove(
-              shard, voters.get(rank), maxReplicaCount, node -> !racks.contains(node.getRack()));
-        }
-      }
+      int leavingNode =
+          Collections.max(
+              voters.reversed(), Comparator.comparingInt(nodeId -> countInRackOf(voters, nodeId)));
+      startMove(shard, leavingNode, maxReplicaCount, 1);
     }
   }
 
+  private int countInRackOf(List<Integer> voters, int nodeId) {
+    String rack = map.getNode(nodeId).getRack();
+    return (int) voters.stream().filter(id -> map.getNode(id).getRack().equals(rack)).count();
+  }
+
   /**
-   * Moves the replica to the least loaded destination that {@code isEligible}, if that has at most
-   * {@code maxReplicaCount} replicas and is not busy.
+   * Moves the replica to the least loaded destination, if that has at most {@code maxReplicaCount}
+   * replicas and is not busy. A move's rack gain is the number of other voters in the old rack
+   * minus that in the new one. It is at least {@code minRackGain}, and negative only if it must be.
    */
-  private void startMove(
-      int shard, int leavingNode, int maxReplicaCount, Predicate<NodeInfo> isEligible) {
+  private void startMove(int shard, int leavingNode, int maxReplicaCount, int minRackGain) {
     ShardPlacement placement = map.getPlacements().get(shard);
     if (placement.getJoiningNode() == Topology.NO_NODE) {
+      List<Integer> otherVoters =
+          placement.getNodesList().stream().filter(nodeId -> nodeId != leavingNode).toList();
+      int oldRackCount = countInRackOf(otherVoters, leavingNode);
+      IntUnaryOperator getRackGain = nodeId -> oldRackCount - countInRackOf(otherVoters, nodeId);
       map.findDestinations(placement, leavingNode)
-          .filter(isEligible)
           .map(NodeInfo::getId)
-          .filter(isResponsive::test)
+          .filter(
+              nodeId -> isResponsive.test(nodeId) && getRackGain.applyAsInt(nodeId) >= minRackGain)
           .min(
-              Comparator.comparingInt(map::getReplicaCount)
+              Comparator.comparing((Integer nodeId) -> getRackGain.applyAsInt(nodeId) < 0)
+                  .thenComparingInt(map::getReplicaCount)
                   .thenComparingInt(map::getIncomingMoveCount))
           .filter(
               nodeId ->

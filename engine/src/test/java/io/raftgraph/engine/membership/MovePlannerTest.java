@@ -1,5 +1,7 @@
 package io.raftgraph.engine.membership;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -40,15 +42,42 @@ class MovePlannerTest {
   @ParameterizedTest
   @CsvSource({"2, 8", "2, 64", "3, 7", "10, 64", "10, 256"})
   void rebalanceExtendsEveryGroupToAnAddedRack(int nodesPerRack, int shardCount) {
-    ClusterMap result = addThirdRack(nodesPerRack, nodesPerRack, shardCount);
+    ClusterMap result = addThirdRack(nodesPerRack, nodesPerRack, shardCount, 3);
 
     assertThat(result.getRebalancing()).isFalse();
     assertEvenAcrossRacks(result);
   }
 
+  @ParameterizedTest
+  @CsvSource({"3, 8", "3, 64", "4, 7", "10, 64", "10, 256"})
+  void addedRackLeavesNoRackWithThreeOfFiveReplicas(int nodesPerRack, int shardCount) {
+    ClusterMap result = addThirdRack(nodesPerRack, nodesPerRack, shardCount, 5);
+
+    assertThat(result.getRebalancing()).isFalse();
+    assertTwoReplicasPerRackAtMost(result);
+  }
+
+  @Test
+  void rebalanceGivesNoRackThreeOfFiveReplicas() {
+    MapEditor map = new MapEditor(createMap(6, 64, 5));
+    MembershipChanges.applyChange(
+        map, MembershipChange.newBuilder().setAddNode(createNode(7)).build());
+    map.setRebalancing(true);
+
+    ClusterMap result = completeAllMoves(map.build(), Set.of());
+
+    assertThat(new MapEditor(result).getReplicaCount(7)).isGreaterThan(40);
+    assertTwoReplicasPerRackAtMost(result);
+  }
+
+  @Test
+  void deadNodeGivesNoRackThreeOfFiveReplicas() {
+    assertTwoReplicasPerRackAtMost(completeAllMoves(createMap(9, 64, 5), Set.of(1)));
+  }
+
   @Test
   void singleNodeOfAnAddedRackIsNotOverloaded() {
-    MapEditor result = new MapEditor(addThirdRack(10, 1, 70));
+    MapEditor result = new MapEditor(addThirdRack(10, 1, 70, 3));
 
     assertThat(result.isRebalancing()).isFalse();
     assertThat(result.getReplicaCount(3)).isBetween(10, 11);
@@ -119,7 +148,8 @@ class MovePlannerTest {
   }
 
   /** Returns the rebalanced map of two racks and {@code addedNodeCount} nodes in a third. */
-  private static ClusterMap addThirdRack(int nodesPerRack, int addedNodeCount, int shardCount) {
+  private static ClusterMap addThirdRack(
+      int nodesPerRack, int addedNodeCount, int shardCount, int replicaCount) {
     MapEditor map =
         new MapEditor(
             Placement.createMap(
@@ -128,7 +158,7 @@ class MovePlannerTest {
                     .mapToObj(MovePlannerTest::createNode)
                     .toList(),
                 shardCount,
-                3,
+                replicaCount,
                 new Random(1)));
     for (int index = 1; index <= addedNodeCount; index++) {
       MembershipChanges.applyChange(
@@ -151,6 +181,17 @@ class MovePlannerTest {
     return map.build().equals(initial) ? initial : completeAllMoves(map.build(), deadNodes);
   }
 
+  private static void assertTwoReplicasPerRackAtMost(ClusterMap clusterMap) {
+    MapEditor map = new MapEditor(clusterMap);
+    for (ShardPlacement placement : map.getPlacements()) {
+      assertThat(
+              placement.getNodesList().stream()
+                  .collect(groupingBy(nodeId -> map.getNode(nodeId).getRack(), counting()))
+                  .values())
+          .allMatch(replicaCount -> replicaCount <= 2);
+    }
+  }
+
   private static void assertEvenAcrossRacks(ClusterMap clusterMap) {
     MapEditor map = new MapEditor(clusterMap);
     for (ShardPlacement placement : map.getPlacements()) {
@@ -169,10 +210,14 @@ class MovePlannerTest {
   }
 
   private static ClusterMap createMap(int nodeCount, int shardCount) {
+    return createMap(nodeCount, shardCount, 3);
+  }
+
+  private static ClusterMap createMap(int nodeCount, int shardCount, int replicaCount) {
     return Placement.createMap(
         IntStream.rangeClosed(1, nodeCount).mapToObj(MovePlannerTest::createNode).toList(),
         shardCount,
-        3,
+        replicaCount,
         new Random(1));
   }
 
