@@ -92,7 +92,7 @@ public final class ClusterClock {
   private final boolean isNewCluster;
   private final Map<Integer, ClockSample> samplesByNode = new TreeMap<>();
   private final ForwardClock minRetryTime;
-  private final ForwardClock uptime;
+  private final UptimeClock uptime;
 
   // Each offset is a time minus the monotonic time.
   private volatile long clusterOffsetMs;
@@ -134,7 +134,7 @@ public final class ClusterClock {
     minRetryTime =
         new ForwardClock(
             this::getMonotonicTimeMs, MIN_RETRY_TIME_RATE_PERCENT, storedTimes.retryTimeMs());
-    uptime = new ForwardClock(this::getMonotonicTimeMs, 100, storedTimes.uptimeMs());
+    uptime = new UptimeClock(this::getMonotonicTimeMs, storedTimes.uptimeMs());
   }
 
   /** Adds the clock to the services of all loops of {@code node}. Blocks. */
@@ -187,7 +187,7 @@ public final class ClusterClock {
    * Returns uptime. A restart of all nodes loses its last seconds, or all of it without the file
    * {@code clock}. So advance it to each logged uptime before you compare the two.
    */
-  public ForwardClock getUptime() {
+  public UptimeClock getUptime() {
     return uptime;
   }
 

@@ -4,7 +4,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 
 /** A time that advances with the monotonic clock and can only be set forward. Thread-safe. */
-public final class ForwardClock {
+final class ForwardClock {
   private final LongSupplier monotonicClockMs;
   private final int ratePercent;
   private final AtomicLong offsetMs;
@@ -15,12 +15,12 @@ public final class ForwardClock {
     offsetMs = new AtomicLong(startTimeMs - readScaledTimeMs());
   }
 
-  public long getTimeMs() {
+  long getTimeMs() {
     return readScaledTimeMs() + offsetMs.get();
   }
 
   /** Has no effect if {@code timeMs} has passed. */
-  public void advanceTo(long timeMs) {
+  void advanceTo(long timeMs) {
     if (timeMs > getTimeMs()) {
       offsetMs.accumulateAndGet(timeMs - readScaledTimeMs(), Math::max);
     }

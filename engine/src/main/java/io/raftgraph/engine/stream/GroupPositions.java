@@ -1,6 +1,6 @@
 package io.raftgraph.engine.stream;
 
-import io.raftgraph.engine.clock.ForwardClock;
+import io.raftgraph.engine.clock.UptimeClock;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.graph.state.SystemValue;
@@ -42,7 +42,7 @@ final class GroupPositions {
 
   private GroupPositions() {}
 
-  static void install(Replicas replicas, ForwardClock uptime) {
+  static void install(Replicas replicas, UptimeClock uptime) {
     LeaderCommand.register(
         replicas,
         StreamCalls.UPDATE_GROUP_POSITION,
@@ -71,7 +71,7 @@ final class GroupPositions {
   }
 
   private static void executeCommand(
-      Replica replica, ForwardClock uptime, WireReader request, WireWriter reply) {
+      Replica replica, UptimeClock uptime, WireReader request, WireWriter reply) {
     Command command = Command.valueOf(request.readString());
     String key = KEY_PREFIX + request.readString();
     long epoch = request.readVarint();
@@ -124,7 +124,7 @@ final class GroupPositions {
   }
 
   private static void releaseUnusedPins(
-      Replica leader, ForwardClock uptime, Set<Long> pinIds, GroupPosition position) {
+      Replica leader, UptimeClock uptime, Set<Long> pinIds, GroupPosition position) {
     pinIds.removeAll(position.listPinIds());
     pinIds.remove(0L);
     pinIds.forEach(pinId -> SnapshotPins.releasePin(leader, pinId, uptime));

@@ -2,7 +2,7 @@ package io.raftgraph.engine.stream;
 
 import com.google.protobuf.ByteString;
 import io.raftgraph.engine.clock.ClusterClock;
-import io.raftgraph.engine.clock.ForwardClock;
+import io.raftgraph.engine.clock.UptimeClock;
 import io.raftgraph.engine.retention.RetentionFloor;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.shard.PinnedCheckpoints;
@@ -35,7 +35,7 @@ final class SnapshotPins {
 
   private static final long EXPIRY_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
 
-  private final ForwardClock uptime;
+  private final UptimeClock uptime;
   private final SnapshotViews views;
   private final IntPredicate isAnyDiskAtReserve;
   private final long leaseMs;
@@ -92,7 +92,7 @@ final class SnapshotPins {
   }
 
   /** Ignores a pin that is released or absent. Requires {@link Replica#isWritable}. */
-  static void releasePin(Replica leader, long pinId, ForwardClock uptime) {
+  static void releasePin(Replica leader, long pinId, UptimeClock uptime) {
     String key = SnapshotPin.createKey(pinId);
     SystemValue value = leader.getEvaluator().getSystemValue(key);
     SnapshotPin pin = value == null ? null : SnapshotPin.decode(value);
@@ -111,7 +111,8 @@ final class SnapshotPins {
     if (pins.size() >= MAX_PIN_COUNT) {
       throw refuseAndEvictIdlePins(replica);
     }
-    long nowMs = getUptimeMs(pins.values());
+    advanceUptime(pins.values());
+    long nowMs = uptime.getTimeMs();
     SnapshotPin current =
         pins.values().stream()
             .filter(pin -> countLaterChanges(replica, pin) == 0)
@@ -121,7 +122,7 @@ final class SnapshotPins {
     boolean isFull = listIndexes(pins.values()).size() >= MAX_VIEW_COUNT;
     SnapshotPin recent =
         pins.values().stream()
-            .filter(pin -> (pin.isActive() || isFull) && isRecent(replica, pin, nowMs))
+            .filter(pin -> (pin.isActive() || isFull) && isRecent(replica, pin))
             .findFirst()
             .orElse(null);
     SnapshotPin pin;
@@ -141,9 +142,8 @@ final class SnapshotPins {
   }
 
   /** A restart of all nodes can set uptime back, but not behind {@code pins}. */
-  private long getUptimeMs(Collection<SnapshotPin> pins) {
+  private void advanceUptime(Collection<SnapshotPin> pins) {
     pins.forEach(pin -> uptime.advanceTo(pin.writeUptimeMs()));
-    return uptime.getTimeMs();
   }
 
   /**
@@ -160,12 +160,12 @@ final class SnapshotPins {
         : replica.getState().getNextSequence() - 1 - view.getPosition().sequence();
   }
 
-  private boolean isRecent(Replica replica, SnapshotPin pin, long nowMs) {
+  private boolean isRecent(Replica replica, SnapshotPin pin) {
     long retainedChangeCount =
         replica.getState().getNextSequence() - RetentionFloor.read(replica.getState()).sequence();
     return countLaterChanges(replica, pin) <= retainedChangeCount
         && pin.hasUptimes()
-        && nowMs - pin.startUptimeMs() < maxTimeMs / MAX_VIEW_COUNT;
+        && uptime.getAgeMs(pin.startUptimeMs()) < maxTimeMs / MAX_VIEW_COUNT;
   }
 
   private static SortedSet<Long> listIndexes(Collection<SnapshotPin> pins) {
@@ -221,8 +221,8 @@ final class SnapshotPins {
 
   private BiPredicate<String, SnapshotPin> createIdlePredicate(
       Replica leader, Set<String> readKeys) {
-    long nowMs = getUptimeMs(listPins(leader).values());
-    return (key, pin) -> !readKeys.contains(key) && nowMs - pin.writeUptimeMs() >= leaseMs;
+    advanceUptime(listPins(leader).values());
+    return (key, pin) -> !readKeys.contains(key) && uptime.getAgeMs(pin.writeUptimeMs()) >= leaseMs;
   }
 
   private ResumeToken findStart(Replica replica, long pinId) {
@@ -250,15 +250,15 @@ final class SnapshotPins {
 
   private void deleteExpiredPins(Replica leader) {
     Map<String, SnapshotPin> pins = listPins(leader);
-    long nowMs = getUptimeMs(pins.values());
+    advanceUptime(pins.values());
     pins.forEach(
         (key, pin) -> {
           if (!pin.hasUptimes()) {
             leader
                 .getEvaluator()
-                .setSystemValue(key, pin.rewriteAt(nowMs, pin.isActive()).encode());
-          } else if (nowMs - pin.startUptimeMs() >= maxTimeMs
-              || (!pin.isActive() && nowMs - pin.writeUptimeMs() >= leaseMs)) {
+                .setSystemValue(key, pin.rewriteAt(uptime.getTimeMs(), pin.isActive()).encode());
+          } else if (uptime.getAgeMs(pin.startUptimeMs()) >= maxTimeMs
+              || (!pin.isActive() && uptime.getAgeMs(pin.writeUptimeMs()) >= leaseMs)) {
             leader.getEvaluator().setSystemValue(key, null);
           }
         });

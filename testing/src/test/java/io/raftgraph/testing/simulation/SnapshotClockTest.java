@@ -51,6 +51,27 @@ class SnapshotClockTest {
     }
   }
 
+  @Test
+  void lostClockFileAndThePinOfAnotherShardDoNotExpireASnapshot() {
+    Map<String, String> settings = Map.of("stream.snapshot.time.max", "60s");
+    try (BlockingCluster cluster = new BlockingCluster(1, 1, 1, settings)) {
+      Machine machine = cluster.cluster.getMachine(1);
+      cluster.runFor(Duration.ofSeconds(100));
+      startSnapshot(cluster, 1);
+      cluster.crashNode(1, Duration.ZERO);
+      machine.disk.delete("clock");
+      cluster.runUntil(() -> cluster.findLeader(0).isPresent());
+      String token = startSnapshot(cluster, 0);
+      cluster.runFor(Duration.ofSeconds(5));
+
+      RecordingSubscriber subscriber =
+          cluster.subscribe(1, SubscribeRequest.newBuilder().setToken(token));
+      cluster.runFor(Duration.ofSeconds(1));
+
+      assertThat(subscriber.error).isEqualTo(ErrorDetail.getDefaultInstance());
+    }
+  }
+
   /** The seeds vary whether the in half arrives before the answers to the clock samples. */
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
@@ -76,6 +97,17 @@ class SnapshotClockTest {
       assertThat(cluster.observer.getLastSequence(0)).isPositive();
       assertThat(cluster.observer.getHighestFloorSequence(0)).isOne();
     }
+  }
+
+  /** Returns the token of the first batch. */
+  private static String startSnapshot(BlockingCluster cluster, int shard) {
+    RecordingSubscriber subscriber =
+        cluster.subscribe(
+            1,
+            SubscribeRequest.newBuilder().setShard(shard).setFrom(SubscribeRequest.From.SNAPSHOT));
+    subscriber.afterBatch = subscriber::disconnect;
+    cluster.runUntil(() -> !subscriber.batches.isEmpty());
+    return subscriber.getToken();
   }
 
   private static VertexId findVertex(int shard) {
