@@ -27,7 +27,7 @@ record GroupDefinition(GroupState state, List<ResumeToken> startTokens) {
    */
   SubscribeRequest getStart(ClusterMap map, int shard) {
     if (RecoveryPlans.getLastPlanOf(map, shard).getEpoch() > state.getCreatedPlanEpoch()) {
-      return GroupPosition.createStart(new ResumeToken(map.getHistoryId(), shard, 0, 0, 0));
+      return GroupPosition.createFormerHistoryStart(map, shard);
     }
     return startTokens.isEmpty()
         ? state.getStart()

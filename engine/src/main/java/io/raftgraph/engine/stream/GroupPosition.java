@@ -1,7 +1,9 @@
 package io.raftgraph.engine.stream;
 
+import io.raftgraph.engine.runtime.RecoveryPlans;
 import io.raftgraph.graph.state.SystemValue;
 import io.raftgraph.protocol.ResumeToken;
+import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.protocol.v1.SubscribeRequest;
 import io.raftgraph.protocol.wire.MalformedDataException;
 import io.raftgraph.protocol.wire.WireReader;
@@ -46,6 +48,9 @@ final class GroupPosition {
 
   private long lastRun;
 
+  /** The epoch of the shard's last recovery plan before this position was stored, or 0. */
+  private int planEpoch;
+
   /** The pin of each run that has begun and is newer than {@code start}. */
   private final TreeMap<Long, Long> pinIdsByOpenRun = new TreeMap<>();
 
@@ -69,6 +74,18 @@ final class GroupPosition {
       pinIds.add(SnapshotPin.getId(token));
     }
     return pinIds;
+  }
+
+  /**
+   * Must precede each use. A rebuild may have lost the token that resolved {@code start}, together
+   * with delivered changes, so a start from before it becomes a token of the former history.
+   */
+  void advanceToPlan(ClusterMap map, int shard) {
+    int lastPlanEpoch = RecoveryPlans.getLastPlanOf(map, shard).getEpoch();
+    if (epoch != 0 && planEpoch < lastPlanEpoch && start.getToken().isEmpty()) {
+      start = createFormerHistoryStart(map, shard);
+    }
+    planEpoch = lastPlanEpoch;
   }
 
   /** Gives the position to {@code newEpoch}. {@code firstStart} applies if the group has none. */
@@ -132,7 +149,7 @@ final class GroupPosition {
   byte[] encode() {
     WireWriter output = new WireWriter().writeByte(FORMAT_VERSION).writeVarint(epoch);
     output.writeMessage(start).writeLong(filterDigest);
-    output.writeVarint(lastRunBeforeEpoch).writeVarint(lastRun);
+    output.writeVarint(lastRunBeforeEpoch).writeVarint(lastRun).writeVarint(planEpoch);
     pinIdsByOpenRun.forEach((run, pinId) -> output.writeVarint(run).writeLong(pinId));
     return output.toByteArray();
   }
@@ -155,6 +172,7 @@ final class GroupPosition {
       position.filterDigest = input.readLong();
       position.lastRunBeforeEpoch = input.readVarint();
       position.lastRun = input.readVarint();
+      position.planEpoch = input.readVarint32();
       while (input.hasRemaining()) {
         position.pinIdsByOpenRun.put(input.readVarint(), input.readLong());
       }
@@ -168,6 +186,11 @@ final class GroupPosition {
 
   private void setToken(ResumeToken token) {
     start = createStart(token);
+  }
+
+  /** Returns a start that a rebuilt {@code shard} refuses with {@code TOKEN_HISTORY_MISMATCH}. */
+  static SubscribeRequest createFormerHistoryStart(ClusterMap map, int shard) {
+    return createStart(new ResumeToken(map.getHistoryId(), shard, 0, 0, 0));
   }
 
   static SubscribeRequest createStart(ResumeToken token) {

@@ -83,6 +83,7 @@ final class GroupPositions {
     if (position.getEpoch() <= createdGeneration) {
       position = new GroupPosition();
     }
+    position.advanceToPlan(replica.getLoop().getTopology().getClusterMap(), replica.getShard());
     if (command == Command.READ) {
       reply.writeMessage(position.getStart());
       return;
