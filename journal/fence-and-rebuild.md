@@ -61,4 +61,4 @@ Each of these was removed in turn, with up to 80 seeds of `--focus RECOVERY`:
 - A cut-off majority that has run since before a minority's plan serves as a separate cluster.
 - Between two lost shards, the tail gets new versions before the winners are known, so the loser streams those edges twice.
 - A survivor whose disk is restored to a copy from the middle of its rebuild would finish it again in the same epoch.
-- Mirrors no longer carry terms. With one replica, a source on a restored disk reuses versions, and its targets skip those mirrors; `verify` reports them.
+- Mirrors no longer carry terms. With one replica, a source on a restored disk reuses versions, so it [rewinds its targets](bugs/foreign-version-blocks-mirrors.md).

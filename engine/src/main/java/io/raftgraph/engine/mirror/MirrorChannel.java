@@ -4,11 +4,13 @@ import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.shard.BookmarkPositions;
 import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.engine.shard.Waiter;
 import io.raftgraph.graph.state.MirrorBatchHeader;
 import io.raftgraph.graph.state.MirrorLink;
 import io.raftgraph.graph.state.MirrorLink.OutboxPosition;
 import io.raftgraph.graph.state.UnsavedDeletes;
 import io.raftgraph.protocol.v1.DeleteEdges;
+import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
@@ -20,6 +22,10 @@ import java.util.concurrent.TimeUnit;
 /**
  * Sends one outbox to its target shard, with a window of pipelined batches. After a gap or a
  * failure it restarts from the last acknowledged mirror.
+ *
+ * <p>The target would skip or refuse new mirrors if its last one is from another history of this
+ * shard. So the channel asks for that version before its first batch if the shard has one replica,
+ * whose disk may be restored, and after a refusal.
  */
 final class MirrorChannel {
   private static final int MAX_BATCHES_IN_FLIGHT = 16;
@@ -42,8 +48,16 @@ final class MirrorChannel {
   private OutboxPosition acknowledged;
   private long acknowledgedIndex;
   private boolean isRetryScheduled;
+  private boolean needsReceivedVersion;
+  private boolean isQueryPending;
 
-  MirrorChannel(MirrorSender sender, Replica replica, int targetShard) {
+  /** No leader of this history has sent the target a higher version. */
+  private long maxSentVersion;
+
+  /** See {@link MirrorBatchHeader#foreignVersion}; 0 once the target has acknowledged a batch. */
+  private long foreignVersion;
+
+  MirrorChannel(MirrorSender sender, Replica replica, int targetShard, long inheritedVersion) {
     this.sender = sender;
     this.replica = replica;
     this.loop = replica.getLoop();
@@ -52,6 +66,8 @@ final class MirrorChannel {
     sent = link.getHead();
     acknowledged = sent;
     unsavedDeletes = new UnsavedDeletes(link);
+    maxSentVersion = inheritedVersion;
+    needsReceivedVersion = loop.getTopology().getClusterMap().getReplicaCount() == 1;
   }
 
   long getBacklogBytes() {
@@ -78,11 +94,17 @@ final class MirrorChannel {
 
   void sendBatches() {
     while (sent.version() < link.getTailVersion()
-        && batches.size() < MAX_BATCHES_IN_FLIGHT
-        && !isRetryScheduled) {
+        && batches.size() < (foreignVersion == 0 ? MAX_BATCHES_IN_FLIGHT : 1)
+        && !isRetryScheduled
+        && !isQueryPending) {
+      if (needsReceivedVersion) {
+        queryReceivedVersion();
+        return;
+      }
       Batch batch = new Batch();
       batches.add(batch);
       sent = batch.end;
+      maxSentVersion = Math.max(maxSentVersion, sent.version());
       loop.getCalls()
           .callLeader(targetShard, Mirrors.MIRROR_BATCH, loop.getNowNs() + CALL_TIMEOUT_NS, batch);
     }
@@ -114,11 +136,51 @@ final class MirrorChannel {
     }
     sender.onAcknowledged(batch.end.offset() - acknowledged.offset());
     acknowledged = batch.end;
+    foreignVersion = 0;
     unsavedDeletes.removeThrough(acknowledged);
     acknowledgedIndex = Math.max(acknowledgedIndex, index);
     while (!waits.isEmpty() && waits.getFirst().version <= acknowledged.version()) {
       waits.removeFirst().barrier.onTargetSaved();
     }
+  }
+
+  private void queryReceivedVersion() {
+    isQueryPending = true;
+    ShardCall call =
+        ShardCall.of(
+            output -> output.writeVarint(replica.getShard()),
+            reply -> {
+              long version = reply.readVarint();
+              // The mirrors of a later leader are not foreign.
+              replica.awaitLeaderRead(Waiter.of(() -> finishQuery(version), this::retryQuery));
+            },
+            _ -> retryQuery());
+    loop.getCalls()
+        .callLeader(
+            targetShard, Mirrors.GET_RECEIVED_VERSION, loop.getNowNs() + CALL_TIMEOUT_NS, call);
+  }
+
+  private void finishQuery(long receivedVersion) {
+    isQueryPending = false;
+    needsReceivedVersion = false;
+    foreignVersion = receivedVersion > maxSentVersion ? receivedVersion : 0;
+    sender.scheduleSend(targetShard);
+  }
+
+  private void retryQuery() {
+    isQueryPending = false;
+    scheduleRetry();
+  }
+
+  private void scheduleRetry() {
+    rewind();
+    isRetryScheduled = true;
+    loop.schedule(
+        RETRY_DELAY_NS,
+        () -> {
+          isRetryScheduled = false;
+          sender.scheduleSend(targetShard);
+        });
   }
 
   private boolean isExpired(Wait wait) {
@@ -142,7 +204,8 @@ final class MirrorChannel {
               HistoryEpochs.getEpoch(replica.getTerm()),
               BookmarkPositions.getAppliedPosition(replica),
               start.version(),
-              start.version() == acknowledged.version())
+              start.version() == acknowledged.version(),
+              foreignVersion)
           .encode(output);
       link.writeMirrors(start, end, output);
     }
@@ -162,14 +225,8 @@ final class MirrorChannel {
 
     @Override
     protected void onFailure(ErrorDetail error) {
-      rewind();
-      isRetryScheduled = true;
-      loop.schedule(
-          RETRY_DELAY_NS,
-          () -> {
-            isRetryScheduled = false;
-            sender.scheduleSend(targetShard);
-          });
+      needsReceivedVersion |= error.getCode() == ErrorCode.FENCED;
+      scheduleRetry();
     }
   }
 }

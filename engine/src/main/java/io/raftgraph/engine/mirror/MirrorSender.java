@@ -4,7 +4,9 @@ import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Waiter;
 import io.raftgraph.graph.state.MirrorLink;
 import io.raftgraph.graph.state.ShardState;
+import io.raftgraph.graph.state.Versions;
 import io.raftgraph.protocol.v1.DeleteEdges;
+import io.raftgraph.raft.HistoryEpochs;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -21,12 +23,18 @@ public final class MirrorSender {
   private final BitSet unsentTargets = new BitSet();
   private final BitSet untrimmedTargets = new BitSet();
   private final Runnable sendTask = this::sendBatches;
+
+  /** The last version that the leaders of earlier terms assigned in this history. */
+  private final long inheritedVersion;
+
   private long backlogBytes;
   private boolean isClosed;
 
   MirrorSender(Replica replica) {
     this.replica = replica;
     this.state = replica.getState();
+    inheritedVersion =
+        Versions.getOffset(HistoryEpochs.getEpoch(replica.getTerm())) + state.getNextSequence() - 1;
 
     this.channels = new MirrorChannel[state.getShardCount()];
     state.setOutboxListener(this::onMirrorsAdded);
@@ -136,7 +144,7 @@ public final class MirrorSender {
   private MirrorChannel getChannel(int targetShard) {
     MirrorChannel channel = channels[targetShard];
     if (channel == null) {
-      channel = new MirrorChannel(this, replica, targetShard);
+      channel = new MirrorChannel(this, replica, targetShard, inheritedVersion);
       channels[targetShard] = channel;
     }
     return channel;

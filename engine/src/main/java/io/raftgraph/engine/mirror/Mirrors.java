@@ -32,6 +32,9 @@ public final class Mirrors {
    */
   static final MessageType FLUSH_MIRRORS = new MessageType(64);
 
+  /** Request: the source shard. Reply: the version of the target's last mirror from it. */
+  static final MessageType GET_RECEIVED_VERSION = new MessageType(158);
+
   private static final long MAINTENANCE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final LeaderScope<MirrorSender> senders;
@@ -49,6 +52,7 @@ public final class Mirrors {
         replicas,
         MIRROR_BATCH,
         (leader, caller, request) -> receivers.get(leader).receiveBatch(caller, request));
+    LeaderCalls.register(replicas, GET_RECEIVED_VERSION, Mirrors::sendReceivedVersion);
     flushes = new LeaderScope<>(replicas, InboundFlush::new, _ -> {});
 
     replicas.registerCallHandler(FLUSH_MIRRORS, this::flushOutbox);
@@ -69,6 +73,12 @@ public final class Mirrors {
   /** Returns the flush of {@code leader}, which must lead its shard. */
   public InboundFlush getInboundFlush(Replica leader) {
     return flushes.get(leader);
+  }
+
+  private static void sendReceivedVersion(Replica leader, Caller caller, WireReader request) {
+    long version =
+        leader.getEvaluator().getRebuildEvaluator().getReceivedVersion(request.readVarint32());
+    LeaderCalls.awaitCommit(leader, caller, () -> caller.reply().writeVarint(version));
   }
 
   private void flushOutbox(Replica replica, Caller caller, WireReader request) {

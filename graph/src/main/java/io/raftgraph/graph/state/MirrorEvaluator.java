@@ -60,6 +60,10 @@ final class MirrorEvaluator {
   /** See {@link Evaluator#acceptMirrors}. */
   boolean acceptBatch(MirrorBatchHeader header, WireReader input) {
     int source = header.sourceShard();
+    if (header.foreignVersion() != 0 && header.foreignVersion() == receivedVersions[source]) {
+      receivedVersions[source] = header.previousVersion();
+      logDivergence(source);
+    }
     if (header.sourceEpoch() < Versions.getEpoch(receivedVersions[source])) {
       throw new RaftGraphException(
           ErrorCode.FENCED, "the mirrors are from before the rebuild of shard " + source);
@@ -95,8 +99,8 @@ final class MirrorEvaluator {
   }
 
   /**
-   * Continues after this shard has lost acknowledged mirrors, as a lone replica on a restored disk
-   * does. A deposed leader also lacks them and gets here, but it cannot commit the entry.
+   * Continues after either shard has lost acknowledged mirrors, as a lone replica on a restored
+   * disk does. A deposed leader also lacks them and gets here, but it cannot commit the entry.
    */
   private void logDivergence(int source) {
     if (!divergedSources.get(source)) {

@@ -102,7 +102,7 @@ public final class WriteWarmUp {
     WireWriter mirrors = new WireWriter();
     link.writeMirrors(head, link.advancePosition(head, Long.MAX_VALUE, Long.MAX_VALUE), mirrors);
     target.evaluator.acceptMirrors(
-        new MirrorBatchHeader(source.leader.getShard(), 0, 1, head.version(), true),
+        new MirrorBatchHeader(source.leader.getShard(), 0, 1, head.version(), true, 0),
         new WireReader(mirrors.toByteArray()));
     target.applyOpenEntry();
     source.evaluator.recordMirrorProgress(target.leader.getShard(), link.getTailVersion(), 1);

@@ -156,7 +156,7 @@ class ShardStateModelTest {
     WireWriter batch = new WireWriter();
     link.writeMirrors(start, end, batch);
     target.evaluator.acceptMirrors(
-        new MirrorBatchHeader(sourceShard, source.epoch, 1, start.version(), skippedBytes == 0),
+        new MirrorBatchHeader(sourceShard, source.epoch, 1, start.version(), skippedBytes == 0, 0),
         new WireReader(batch.toByteArray()));
     source.evaluator.recordMirrorProgress(
         targetShard, target.leader.getLink(sourceShard).getReceivedVersion(), 1);

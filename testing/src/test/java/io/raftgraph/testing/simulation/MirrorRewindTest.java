@@ -1,0 +1,129 @@
+package io.raftgraph.testing.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.raftgraph.client.Mutations;
+import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.graph.state.Versions;
+import io.raftgraph.graph.store.EdgeDirection;
+import io.raftgraph.protocol.v1.Change;
+import io.raftgraph.protocol.v1.Mutation;
+import io.raftgraph.protocol.v1.VertexId;
+import io.raftgraph.raft.Entry;
+import io.raftgraph.storage.simulation.SimulatedFileSystem;
+import io.raftgraph.testing.ExpectedFailure;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Links whose target has received versions that the source's history has not assigned. */
+class MirrorRewindTest {
+  private static final VertexId SOURCE = BlockingCluster.findVertex("account", 0);
+
+  /** The new versions end below, at and above the last lost one. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 5})
+  void edgeOfARestoredSoleReplicaGetsItsInHalfOnce(int edgeCount) {
+    try (BlockingCluster cluster = new BlockingCluster(1, 1, Map.of())) {
+      int targetShard = loseEdgesByRestore(cluster);
+
+      cluster.write(createPuts(targetShard, "new", edgeCount));
+      cluster.crashNode(cluster.findLeader(0).orElseThrow(), Duration.ZERO);
+      cluster.runFor(Duration.ofSeconds(5));
+      cluster.write(createPuts(targetShard, "later", 1));
+
+      assertThat(listInHalfKeys(cluster, targetShard))
+          .doesNotHaveDuplicates()
+          .hasSize(5 + edgeCount)
+          .contains("new0", "later0");
+    }
+  }
+
+  @Test
+  @ExpectedFailure("the halves of edges disagree after a sole replica's disk is restored")
+  void halvesAgreeAfterASoleReplicaIsRestored() {
+    try (BlockingCluster cluster = new BlockingCluster(1, 1, Map.of())) {
+      int targetShard = loseEdgesByRestore(cluster);
+
+      assertThat(countHalves(cluster, targetShard, EdgeDirection.IN))
+          .isEqualTo(countHalves(cluster, 0, EdgeDirection.OUT));
+    }
+  }
+
+  /** Release 0.3.0 stored such a link after a concurrent override that lost. */
+  @Test
+  void linkWithAVersionOfAHigherEpochAcceptsNewMirrors() {
+    try (BlockingCluster cluster = new BlockingCluster(1, Map.of())) {
+      cluster.write(createPuts(1, "kept", 1));
+      int nodeId = cluster.findLeader(1).orElseThrow();
+      Replica target = cluster.getReplica(nodeId, 1);
+      cluster
+          .cluster
+          .getMachine(nodeId)
+          .process
+          .runOnLoop(
+              target.getLoop(),
+              () ->
+                  target
+                      .getEvaluator()
+                      .getRebuildEvaluator()
+                      .setLinkPositions(0, 0, Versions.getOffset(2) + 5));
+      cluster.runFor(Duration.ofSeconds(1));
+
+      cluster.write(createPuts(1, "new", 2));
+
+      assertThat(listInHalfKeys(cluster, 1)).containsExactly("kept0", "new0", "new1");
+    }
+  }
+
+  /** Restores the disk of shard 0 so that it loses three edges, and returns their target shard. */
+  private static int loseEdgesByRestore(BlockingCluster cluster) {
+    Machine machine = cluster.cluster.getMachine(cluster.findLeader(0).orElseThrow());
+    int targetShard =
+        IntStream.range(1, BlockingCluster.SHARD_COUNT)
+            .filter(shard -> cluster.findLeader(shard).orElseThrow() != machine.nodeId)
+            .findFirst()
+            .orElseThrow();
+    cluster.write(createPuts(targetShard, "kept", 1));
+    cluster.runFor(Duration.ofSeconds(2));
+    SimulatedFileSystem.Image backup = machine.disk.captureImage();
+    List<Entry> log = cluster.cluster.observer.getEntries(0);
+    List<Change> changes = cluster.cluster.observer.getChangesByShard().getFirst();
+    int entryCount = log.size();
+    int changeCount = changes.size();
+    cluster.write(createPuts(targetShard, "lost", 3));
+    cluster.cluster.cutPower(machine, 0);
+    machine.disk.restoreImage(backup);
+    // The observer would report the entries that the restore loses.
+    log.subList(entryCount, log.size()).clear();
+    changes.subList(changeCount, changes.size()).clear();
+    cluster.runFor(Duration.ofSeconds(5));
+    return targetShard;
+  }
+
+  private static List<Mutation> createPuts(int targetShard, String keyPrefix, int count) {
+    VertexId target = BlockingCluster.findVertex("account", targetShard);
+    return IntStream.range(0, count)
+        .mapToObj(index -> Mutations.putEdge(SOURCE, "paid", target, keyPrefix + index, Map.of()))
+        .toList();
+  }
+
+  private static long countHalves(BlockingCluster cluster, int shard, EdgeDirection direction) {
+    return cluster
+        .getReplica(cluster.findLeader(shard).orElseThrow(), shard)
+        .getState()
+        .getGraph()
+        .getEdgeCount(direction);
+  }
+
+  private static List<String> listInHalfKeys(BlockingCluster cluster, int shard) {
+    return cluster.getChanges(shard).stream()
+        .filter(change -> change.getOperation() == Change.Operation.PUT_IN_EDGE)
+        .map(change -> change.getEdge().getKey())
+        .toList();
+  }
+}
