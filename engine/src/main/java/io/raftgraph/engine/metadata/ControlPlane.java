@@ -9,6 +9,7 @@ import io.raftgraph.protocol.v1.RecoveryPlan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Creates the services of this package on a node. */
 public final class ControlPlane {
@@ -37,7 +38,10 @@ public final class ControlPlane {
         () ->
             announcer.getLeaderReplica() == null
                 ? List.of()
-                : SuspendedTtls.listProblems(getStore(controlLoop)));
+                : Stream.concat(
+                        SuspendedTtls.listProblems(getStore(controlLoop)).stream(),
+                        SuspendedRetention.listProblems(getStore(controlLoop)).stream())
+                    .toList());
   }
 
   public MetadataStore getStore(EngineLoop loop) {

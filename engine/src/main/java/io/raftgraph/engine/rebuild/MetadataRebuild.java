@@ -2,6 +2,7 @@ package io.raftgraph.engine.rebuild;
 
 import io.raftgraph.engine.metadata.MetadataKeys;
 import io.raftgraph.engine.metadata.MetadataStore;
+import io.raftgraph.engine.metadata.SuspendedRetention;
 import io.raftgraph.engine.metadata.SuspendedTtls;
 import io.raftgraph.graph.state.Evaluator;
 import io.raftgraph.graph.store.Slice;
@@ -25,6 +26,8 @@ final class MetadataRebuild {
     SortedMap<String, byte[]> values = new TreeMap<>(cache.getConfiguredValues());
     cache.list("").forEach((key, value) -> values.put(key, value.bytes()));
     values.keySet().removeIf(MetadataRebuild::describesLog);
+    values.compute(
+        MetadataKeys.RETENTION_POLICY, (_, bytes) -> SuspendedRetention.suspendPolicy(bytes));
     evaluator.listSystemValues("").keySet().stream()
         .filter(key -> !describesLog(key) && !values.containsKey(key))
         .forEach(key -> evaluator.setSystemValue(key, null));

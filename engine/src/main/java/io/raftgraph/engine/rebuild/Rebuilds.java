@@ -48,8 +48,8 @@ public final class Rebuilds {
   }
 
   /**
-   * Rebuilds the metadata group with the values of {@code cache}. Suspends all TTLs, and revokes
-   * each credential whose name does not match {@code keepsCredential}.
+   * Rebuilds the metadata group with the values of {@code cache}. Suspends retention and all TTLs,
+   * and revokes each credential whose name does not match {@code keepsCredential}.
    */
   public void rebuildMetadata(
       Replica replica, int epoch, MetadataStore cache, Predicate<String> keepsCredential) {

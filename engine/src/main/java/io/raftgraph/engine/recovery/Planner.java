@@ -133,8 +133,8 @@ final class Planner {
     if (rebuildsMetadata(plan, map)) {
       lines.add(
           plan.getRevokesTokens()
-              ? "All TTLs are suspended, and all access tokens except that of this request are revoked."
-              : "All TTLs are suspended.");
+              ? "Retention and all TTLs are suspended, and all access tokens except that of this request are revoked."
+              : "Retention and all TTLs are suspended.");
     }
     return String.join("\n", lines);
   }

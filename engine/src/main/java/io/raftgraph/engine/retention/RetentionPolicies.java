@@ -3,6 +3,7 @@ package io.raftgraph.engine.retention;
 import io.raftgraph.engine.metadata.DeletionPolicy;
 import io.raftgraph.engine.metadata.MetadataKeys;
 import io.raftgraph.engine.metadata.MetadataStore;
+import io.raftgraph.engine.metadata.SuspendedRetention;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.RequestContext;
@@ -15,6 +16,7 @@ import io.raftgraph.protocol.v1.RetentionPolicy;
 import io.raftgraph.protocol.v1.UpdateRetentionRequest;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,12 @@ import org.jspecify.annotations.Nullable;
 public final class RetentionPolicies {
   private static final String KEY = MetadataKeys.RETENTION_POLICY;
   private static final MessageType INVALIDATE_POLICY = new MessageType(172);
+
+  private static final RetentionPolicy SUSPENDED_POLICY =
+      RetentionPolicy.newBuilder()
+          .setTimeMs(TimeUnit.DAYS.toMillis(36_500))
+          .setSizeBytes(RetentionSettings.AUTO)
+          .build();
 
   private final Settings settings;
   private final MetadataStore metadata;
@@ -36,16 +44,20 @@ public final class RetentionPolicies {
 
   /** Returns the policy in this node's cache, which may lag. */
   public RetentionPolicy getPolicy() {
-    return applyOverride(decode(metadata.get(KEY)));
+    return resolvePolicy(metadata.get(KEY));
   }
 
   /** See {@link DeletionPolicy#confirmValues}. */
   void confirmPolicy(
       Replica leader, Consumer<RetentionPolicy> onConfirmed, Runnable onUnconfirmed) {
     storedPolicy.confirmValues(
-        leader,
-        values -> onConfirmed.accept(applyOverride(decode(values.get(KEY)))),
-        onUnconfirmed);
+        leader, values -> onConfirmed.accept(resolvePolicy(values.get(KEY))), onUnconfirmed);
+  }
+
+  private RetentionPolicy resolvePolicy(@Nullable SystemValue stored) {
+    return SuspendedRetention.isSuspended(stored)
+        ? SUSPENDED_POLICY
+        : applyOverride(decode(stored));
   }
 
   private RetentionPolicy applyOverride(RetentionPolicy override) {
@@ -74,7 +86,7 @@ public final class RetentionPolicies {
   private void replaceOverride(
       @Nullable SystemValue stored, UpdateRetentionRequest request, RequestContext context) {
     if (!request.getReset() && request.getPolicy().equals(RetentionPolicy.getDefaultInstance())) {
-      context.respond(applyOverride(decode(stored)));
+      context.respond(resolvePolicy(stored));
       return;
     }
     RetentionPolicy override =

@@ -46,7 +46,7 @@ class MetadataRebuildTest {
     setTtl(200_000);
     shard.scheduler.runFor(SECOND_NS);
     assertThat(listTtls()).extracting(EdgeTtl::getTtlMs).containsExactly(200_000L);
-    assertThat(shard.describeProblems(3)).doesNotContain("suspended");
+    assertThat(shard.describeProblems(3)).doesNotContain("TTL");
   }
 
   @Test
