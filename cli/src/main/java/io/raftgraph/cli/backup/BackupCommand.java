@@ -1,18 +1,16 @@
 package io.raftgraph.cli.backup;
 
 import io.raftgraph.cli.common.ClientOptions;
+import io.raftgraph.cli.common.EdgeTtls;
 import io.raftgraph.cli.common.OutputOptions;
 import io.raftgraph.cli.common.ParallelTasks;
 import io.raftgraph.cli.schema.SchemaFile;
 import io.raftgraph.client.RaftGraphClient;
-import io.raftgraph.protocol.v1.ListEdgeTtlsRequest;
-import io.raftgraph.protocol.v1.MaintenanceServiceGrpc;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.IntStream;
@@ -59,13 +57,7 @@ public final class BackupCommand implements Callable<Integer> {
   private static Manifest createBackup(RaftGraphClient client, BackupDirectory directory)
       throws Exception {
     String startTime = Instant.now().truncatedTo(ChronoUnit.SECONDS).toString();
-    Map<String, Long> ttlMsByLabel = new TreeMap<>();
-    client
-        .call(
-            MaintenanceServiceGrpc.getListEdgeTtlsMethod().toBuilder().setSafe(true).build(),
-            ListEdgeTtlsRequest.getDefaultInstance())
-        .getTtlsList()
-        .forEach(ttl -> ttlMsByLabel.put(ttl.getLabel(), ttl.getTtlMs()));
+    Map<String, Long> ttlMsByLabel = EdgeTtls.readTtlMsByLabel(client);
     Map<Integer, Manifest.ShardFile> filesByShard = new ConcurrentSkipListMap<>();
     ParallelTasks.runForEach(
         IntStream.range(0, client.getTopology().getShardCount()).boxed().toList(),
