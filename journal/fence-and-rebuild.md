@@ -24,6 +24,16 @@ The replacement removes both races. Nodes with different plans exchange no messa
 The second-last row took three attempts. Comparing wall clocks, and forgetting the decision at a restart, [stopped a healthy cluster](bugs/mistaken-plan-fences-healthy-cluster.md);
 a fence that lasted for the whole process [stranded a member](bugs/fenced-member-stays-fenced.md).
 
+A fourth attempt replaced that row, because the order of two plans and a plan's age still came from wall clocks, and [a returning survivor stopped the live cluster](bugs/returning-survivor-fences-live-cluster.md).
+These options were reasoned about, not measured:
+
+| Option | Verdict |
+|---|---|
+| Order independent plans by epoch | Both usually have epoch 1, and the abandoned side may have made more plans |
+| Never stop for an independent plan | A returning survivor is the only voter of its groups, so it would acknowledge writes |
+| A majority is exempt at once | Two lost nodes that start together can find each other before the survivor, and would serve the old history forever |
+| A majority is exempt after 3 s; between two minorities, the node that has just returned stops | Built. A lost majority that has served for longer without hearing of the plan now goes on, like one that was only cut off |
+
 Rejected: rebuilding the lost shards in order, each treating the earlier ones as intact. It needs no link positions, but one lagging survivor would then
 discard edges that another survivor holds.
 
@@ -58,7 +68,8 @@ Each of these was removed in turn, with up to 80 seeds of `--focus RECOVERY`:
 
 ## What remains
 
-- A cut-off majority that has run since before a minority's plan serves as a separate cluster.
+- A majority that is connected for 3 s without hearing of a plan serves as a separate cluster.
+- Of two independent plans without a majority, the live one stops if its node restarts while the abandoned one runs and has not been fenced.
 - Between two lost shards, the tail gets new versions before the winners are known, so the loser streams those edges twice.
 - A survivor whose disk is restored to a copy from the middle of its rebuild would finish it again in the same epoch.
 - Mirrors no longer carry terms. With one replica, a source on a restored disk reuses versions, so it [rewinds its targets](bugs/foreign-version-blocks-mirrors.md).

@@ -38,9 +38,19 @@ final class Problems {
         problems,
         status,
         Problem.Severity.CRITICAL,
-        shard -> shard.getLeader() == 0 && hasRole(shard, ReplicaStatus.Role.RECOVERING),
+        shard ->
+            shard.getLeader() == 0
+                && hasRole(shard, ReplicaStatus.Role.RECOVERING)
+                && !isBeingRebuilt(shard),
         "no leader, and a replica that was rebooted or lost data waits for all other replicas",
         "Restart the unreachable nodes. If they or most of the shard's disks are permanently lost, `raftgraph admin force-leader` rebuilds the shard from its best remaining replica, and loses the saved writes that this lacks.");
+    addShardProblem(
+        problems,
+        status,
+        Problem.Severity.CRITICAL,
+        Problems::isBeingRebuilt,
+        "no leader until `admin force-leader` has finished the rebuild",
+        "Wait. A rebuild reads all other shards, so restart the nodes of any that has no leader for another reason.");
     if (status.getMetadataGroup().getLeader() == 0) {
       problems.add(
           createProblem(
@@ -107,6 +117,10 @@ final class Problems {
     problems.addAll(findRackProblems(topology));
     problems.addAll(ClockProblems.findProblems(status));
     return problems;
+  }
+
+  private static boolean isBeingRebuilt(ShardStatus shard) {
+    return shard.getReplicasList().stream().anyMatch(ReplicaStatus::getRebuilding);
   }
 
   /** A cluster in one rack has declared no failure domains, and so has no such problem. */

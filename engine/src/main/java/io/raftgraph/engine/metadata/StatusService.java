@@ -227,6 +227,7 @@ public final class StatusService {
             .setSequence(replica.getState().getNextSequence() - 1)
             .setBackfilling(
                 needsBackfill.test(replica) || !replica.getLog().getCorruptRanges().isEmpty())
+            .setRebuilding(replica.getRaft().isRebuilding())
             .setLagging(!replica.isLeader() && !replica.isCaughtUp(MAX_LAG_MS))
             .setSnapshotIndex(replica.getAppliedState().getSnapshotId().index());
     Optional.ofNullable(replica.getRepairProgress()).ifPresent(status::setRepair);

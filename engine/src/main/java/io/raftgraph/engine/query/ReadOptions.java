@@ -1,5 +1,6 @@
 package io.raftgraph.engine.query;
 
+import io.raftgraph.engine.runtime.RecoveryPlans;
 import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.protocol.Bookmark;
 import io.raftgraph.protocol.RaftGraphException;
@@ -10,7 +11,6 @@ import io.raftgraph.protocol.v1.GetRequest;
 import io.raftgraph.protocol.v1.ScanVerticesRequest;
 import io.raftgraph.protocol.v1.SubgraphRequest;
 import io.raftgraph.protocol.v1.TraverseRequest;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,12 +38,10 @@ record ReadOptions(
       return null;
     }
     Bookmark decoded = Bookmark.decode(bookmark);
-    if (decoded.historyId() != topology.getBookmarkHistoryId()
-        && IntStream.range(0, topology.getShardCount())
-            .allMatch(shard -> topology.getLeader(shard) == Topology.NO_NODE)) {
+    if (RecoveryPlans.namesUnknownPlan(topology.getClusterMap(), decoded.historyId())) {
       throw new RaftGraphException(
           ErrorCode.UNAVAILABLE,
-          "this node knows neither the history of bookmark nor any leader, so it may have missed an admin force-leader; retry on another node");
+          "bookmark is from after an admin force-leader that this node may have missed; retry on another node, or leave it out if that recovery was given up");
     }
     QueryValidator.require(
         decoded.historyId() == topology.getBookmarkHistoryId(),

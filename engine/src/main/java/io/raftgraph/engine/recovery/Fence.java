@@ -7,8 +7,11 @@ import io.raftgraph.engine.runtime.Platform;
 import io.raftgraph.engine.runtime.RecoveryPlans;
 import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.protocol.v1.ClusterMap;
+import io.raftgraph.protocol.v1.NodeInfo;
 import io.raftgraph.protocol.v1.Problem;
 import io.raftgraph.protocol.v1.RecoveryPlan;
+import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
@@ -23,14 +26,51 @@ import org.slf4j.LoggerFactory;
  * Handles the peers that run another plan, whose messages the {@link Messenger} drops. Runs on the
  * control loop.
  *
- * <p>A node that learns of a later plan without it discards nothing. It stops serving until its
- * process ends, unless the plan may be a mistake: one of a minority, made while this node was
- * running. That decision outlasts a restart.
+ * <p>A node that learns of a plan without it discards nothing. It stops serving until its process
+ * ends, unless it belongs to a connected majority of the nodes, or the plan is independent of its
+ * own and this is not the node that has just returned. A decision to go on serving outlasts a
+ * restart. No decision uses a wall clock.
  */
 final class Fence implements Topology.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(Fence.class);
   private static final long NOTICE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final long CONTACT_LIFETIME_NS = TimeUnit.SECONDS.toNanos(3);
+
+  /**
+   * Nodes that return together hear of a plan within this time, before they count as a majority.
+   */
+  private static final long MIN_MAJORITY_AGE_NS = TimeUnit.SECONDS.toNanos(3);
+
+  /** A process that is older than this has not just returned. */
+  private static final long RETURN_PERIOD_NS = TimeUnit.SECONDS.toNanos(30);
+
+  /**
+   * What a node tells a peer that runs another plan.
+   *
+   * @param runningNs for how long the sender's process has run {@code plan}
+   * @param hasMajority whether the sender belongs to a connected majority
+   * @param planIds the ids of {@code plan} and of all its predecessors, including 0
+   */
+  private record Notice(
+      RecoveryPlan plan, long runningNs, boolean hasMajority, List<Long> planIds) {
+    static Notice decode(WireReader input) {
+      Notice notice =
+          new Notice(
+              input.readMessage(RecoveryPlan.parser()),
+              input.readLong(),
+              input.readBoolean(),
+              new ArrayList<>());
+      while (input.hasRemaining()) {
+        notice.planIds.add(input.readLong());
+      }
+      return notice;
+    }
+
+    void encode(WireWriter output) {
+      output.writeMessage(plan).writeLong(runningNs).writeBoolean(hasMajority);
+      planIds.forEach(output::writeLong);
+    }
+  }
 
   private final EngineLoop loop;
   private final PlanStore store;
@@ -43,6 +83,7 @@ final class Fence implements Topology.Listener {
   private final SortedMap<Integer, Long> contactTimesNs = new TreeMap<>();
 
   private long announcedPlanId;
+  private long planStartNs;
 
   /** Blocks. */
   Fence(EngineLoop loop, PlanStore store, Runnable onFenceChanged) {
@@ -50,6 +91,7 @@ final class Fence implements Topology.Listener {
     this.store = store;
     this.onFenceChanged = onFenceChanged;
     startNs = loop.getNode().getPlatform().getMonotonicTimeNs();
+    planStartNs = startNs;
     ignoredPlans = PlanFile.IGNORED.readPlans(loop.getNode().getPlatform().getFileSystem());
     announcedPlanId = loop.getTopology().getPlanId();
   }
@@ -62,9 +104,7 @@ final class Fence implements Topology.Listener {
               (peerId, planId) -> loop.execute(() -> onOtherPlan(peerId, planId)));
     }
     loop.getMessenger()
-        .register(
-            MessageType.PLAN_NOTICE,
-            (_, _, _, body) -> onNotice(body.readMessage(RecoveryPlan.parser()), body.readLong()));
+        .register(MessageType.PLAN_NOTICE, (_, _, _, body) -> onNotice(Notice.decode(body)));
     loop.getTopology().addListener(this);
     loop.getNode().addProblemSource(this::listProblems);
   }
@@ -73,6 +113,7 @@ final class Fence implements Topology.Listener {
   public void onMapChanged() {
     if (announcedPlanId != loop.getTopology().getPlanId()) {
       announcedPlanId = loop.getTopology().getPlanId();
+      planStartNs = loop.getNowNs();
       // The notice that fenced this node may be older than the plan that it has now started.
       setFenced(false);
       // In this cycle, a batch may already have the previous plan's id.
@@ -95,29 +136,31 @@ final class Fence implements Topology.Listener {
     }
   }
 
-  /** The notice has the plan's age, so that the receiver's wall clock does not matter. */
+  /** A fenced node sends none, because its plan is given up. */
   private void sendNotice(int peerId) {
-    RecoveryPlan plan = RecoveryPlans.getPlan(loop.getTopology().getClusterMap());
-    loop.getMessenger()
-        .sendToShard(peerId, loop.getTopology().getMetadataShard(), MessageType.PLAN_NOTICE)
-        .writeMessage(plan)
-        .writeLong(loop.getWallTimeMs() - plan.getTimeMs());
+    if (!loop.getNode().isFenced()) {
+      ClusterMap map = loop.getTopology().getClusterMap();
+      new Notice(
+              RecoveryPlans.getPlan(map),
+              loop.getNowNs() - planStartNs,
+              hasMajorityWithout(List.of()),
+              RecoveryPlans.listPlanIds(map))
+          .encode(
+              loop.getMessenger()
+                  .sendToShard(
+                      peerId, loop.getTopology().getMetadataShard(), MessageType.PLAN_NOTICE));
+    }
   }
 
-  private void onNotice(RecoveryPlan plan, long planAgeMs) {
-    ClusterMap map = loop.getTopology().getClusterMap();
+  private void onNotice(Notice notice) {
+    RecoveryPlan plan = notice.plan();
     if (loop.getNode().isFenced()
-        || plan.getTimeMs() <= RecoveryPlans.getPlan(map).getTimeMs()
+        || RecoveryPlans.listPlanIds(loop.getTopology().getClusterMap()).contains(plan.getId())
         || store.listPreparedPlans().contains(plan)
         || ignoredPlans.contains(plan)) {
       return;
     }
-    long memberCount =
-        map.getNodesList().stream()
-            .filter(node -> plan.getMembersList().contains(node.getId()))
-            .count();
-    if (2 * memberCount > map.getNodesCount()
-        || TimeUnit.NANOSECONDS.toMillis(loop.getNowNs() - startNs) < planAgeMs) {
+    if (mustStop(notice)) {
       LOG.error(
           "An admin force-leader has continued the cluster with the nodes {}. This node serves nothing. Restart it with an empty data directory or, if that command was a mistake, with its data after those nodes have stopped",
           plan.getMembersList());
@@ -125,6 +168,32 @@ final class Fence implements Topology.Listener {
     } else if (!isStoring) {
       ignorePlan(plan);
     }
+  }
+
+  private boolean mustStop(Notice notice) {
+    if (notice.planIds().contains(loop.getTopology().getPlanId())) {
+      // The members of a successor may still count as connected, but are leaving this node's plan.
+      return !hasMajorityWithout(notice.plan().getMembersList());
+    }
+    boolean hasJustReturned =
+        loop.getNowNs() - startNs < Math.min(notice.runningNs(), RETURN_PERIOD_NS);
+    return (notice.hasMajority() || hasJustReturned) && !hasMajorityWithout(List.of());
+  }
+
+  /** Returns whether most nodes are connected and run this node's plan. */
+  private boolean hasMajorityWithout(List<Integer> excludedNodes) {
+    ClusterMap map = loop.getTopology().getClusterMap();
+    PeerHealth health = loop.getNode().getPeerHealth();
+    long connectedCount =
+        map.getNodesList().stream()
+            .map(NodeInfo::getId)
+            .filter(
+                nodeId ->
+                    nodeId == loop.getNodeId()
+                        || (!excludedNodes.contains(nodeId)
+                            && health.isUpSince(nodeId, loop.getNowNs() - MIN_MAJORITY_AGE_NS)))
+            .count();
+    return 2 * connectedCount > map.getNodesCount();
   }
 
   private void setFenced(boolean isFenced) {

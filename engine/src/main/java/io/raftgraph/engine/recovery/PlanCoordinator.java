@@ -59,7 +59,7 @@ final class PlanCoordinator {
     this.loop = loop;
     this.request = request;
     this.context = context;
-    id = loop.getRandom().nextLong() | 1;
+    id = RecoveryPlans.createPlanId(loop.getRandom().nextLong());
     predecessorId = loop.getTopology().getPlanId();
     startNs = loop.getNowNs();
   }

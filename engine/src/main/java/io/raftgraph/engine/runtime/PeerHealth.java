@@ -7,8 +7,9 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * This node's view of which nodes are down, slow or healthy. It only chooses among replicas, and no
- * promise depends on it. {@link PeerProber} updates it. Thread-safe. See journal/peer-health.md.
+ * This node's view of which nodes are down, slow or healthy. It chooses among replicas, and tells
+ * the fence of a recovery plan whether a majority is connected. {@link PeerProber} updates it.
+ * Thread-safe. See journal/peer-health.md.
  */
 public final class PeerHealth {
   /** The states of a node, from best to worst. */
@@ -98,6 +99,12 @@ public final class PeerHealth {
     PeerRecord record = findRecord(nodeId);
     long contactTimeNs = record == null ? PeerRecord.NEVER : record.contactTimeNs;
     return contactTimeNs == PeerRecord.NEVER ? Long.MAX_VALUE : Math.max(0, nowNs - contactTimeNs);
+  }
+
+  /** Returns whether this process first heard from a peer by {@code timeNs}, and it is not down. */
+  public boolean isUpSince(int nodeId, long timeNs) {
+    PeerRecord record = findRecord(nodeId);
+    return record != null && record.firstContactTimeNs <= timeNs && record.state != State.DOWN;
   }
 
   boolean isSaturated(int nodeId) {

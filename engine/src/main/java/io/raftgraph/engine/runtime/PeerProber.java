@@ -144,6 +144,7 @@ final class PeerProber implements Topology.Listener {
     PeerRecord peer = health.findRecord(peerId);
     if (peer != null) {
       peer.contactTimeNs = loop.getNowNs();
+      peer.firstContactTimeNs = Math.min(peer.firstContactTimeNs, loop.getNowNs());
       update.accept(peer);
       updateState(peer);
     }

@@ -23,6 +23,7 @@ final class PeerRecord {
   volatile PeerHealth.State state = PeerHealth.State.HEALTHY;
   volatile long latencyNs;
   volatile long contactTimeNs = NEVER;
+  volatile long firstContactTimeNs = Long.MAX_VALUE;
   volatile boolean isSaturated;
   volatile boolean isCold;
 

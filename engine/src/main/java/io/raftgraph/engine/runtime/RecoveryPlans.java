@@ -7,13 +7,35 @@ import io.raftgraph.protocol.v1.ShardPlacement;
 import io.raftgraph.raft.HistoryEpochs;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Interprets the recovery plans of a cluster map. They belong to the node and not to the metadata
  * group, which may be lost: each node applies its own plans to every map that it receives.
  */
 public final class RecoveryPlans {
+  /** The ids of plans are at least this, and below twice this. */
+  private static final long MIN_PLAN_ID = 1L << 40;
+
   private RecoveryPlans() {}
+
+  /** Returns an id from a narrow range, so that a history id reveals whether it names a plan. */
+  public static long createPlanId(long randomBits) {
+    return MIN_PLAN_ID + Math.floorMod(randomBits, MIN_PLAN_ID);
+  }
+
+  /** Returns 0, which stands for the time before the first plan, and the ids of all plans. */
+  public static List<Long> listPlanIds(ClusterMap map) {
+    return Stream.concat(
+            Stream.of(0L), map.getRecoveryPlansList().stream().map(RecoveryPlan::getId))
+        .toList();
+  }
+
+  /** Returns whether {@code historyId} names a plan of this cluster that {@code map} lacks. */
+  public static boolean namesUnknownPlan(ClusterMap map, long historyId) {
+    long planId = historyId - map.getHistoryId();
+    return planId / MIN_PLAN_ID == 1 && !listPlanIds(map).contains(planId);
+  }
 
   /** Returns the plan that a node with {@code map} runs; the default instance before the first. */
   public static RecoveryPlan getPlan(ClusterMap map) {

@@ -7,13 +7,19 @@ import static org.awaitility.Awaitility.await;
 import io.raftgraph.client.Elements;
 import io.raftgraph.client.Mutations;
 import io.raftgraph.client.RaftGraphClient;
+import io.raftgraph.client.stream.ChangeConsumer;
+import io.raftgraph.client.stream.StartPosition;
 import io.raftgraph.protocol.v1.Consistency;
 import io.raftgraph.protocol.v1.GetRequest;
 import io.raftgraph.protocol.v1.VertexId;
+import io.raftgraph.protocol.v1.WriteResponse;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -106,6 +112,52 @@ class ForceLeaderIT {
           .contains("before");
       assertThatThrownBy(() -> client.get(READ.toBuilder().setTimeoutMs(3000).build()))
           .hasMessageStartingWith("UNAVAILABLE");
+
+      // The plan was a mistake, so its node is wiped. Only a new client reaches the cluster.
+      cluster.getDisk(3).wipe();
+      cluster.getNetwork().heal();
+      cluster.startNodes(3);
+      assertThatThrownBy(() -> client.get(READ.toBuilder().setTimeoutMs(3000).build()))
+          .hasMessageStartingWith("UNAVAILABLE");
+      try (RaftGraphClient newClient = cluster.getLauncher().createClientBuilder().connect()) {
+        assertThat(newClient.get(READ).toString()).contains("before");
+      }
+    }
+  }
+
+  @Test
+  void pendingWritesEndAndConsumersStopAtAPlan() {
+    try (TestCluster cluster = TestCluster.start(directory)) {
+      RaftGraphClient client = cluster.getClient();
+      putBalance(client, "before");
+      cluster.runCommand("verify").requireSuccess();
+      try (ChangeConsumer consumer =
+          ChangeConsumer.newBuilder(client).setStart(StartPosition.latest()).start(_ -> {})) {
+        assertThat(consumer.getStarted()).succeedsWithin(TestCluster.TIMEOUT);
+        cluster.killNodes(1, 2);
+        Map<VertexId, CompletableFuture<WriteResponse>> writes = new HashMap<>();
+        for (int index = 0; index < 50; index++) {
+          VertexId vertex = Elements.createVertexId("account", "pending" + index);
+          writes.put(vertex, client.writeAsync(Mutations.putVertex(vertex, Map.of())));
+        }
+
+        cluster.runCommand("admin", "force-leader", "--accept-data-loss").requireSuccess();
+
+        writes.forEach(
+            (vertex, write) -> {
+              try {
+                write.join();
+              } catch (CompletionException e) {
+                assertThat(e.getCause()).hasMessageStartingWith("OUTCOME_UNKNOWN");
+                client.write(Mutations.putVertex(vertex, Map.of()));
+              }
+              assertThat(client.get(vertex).getFound()).isTrue();
+            });
+        assertThat(consumer.getCompletion())
+            .failsWithin(TestCluster.TIMEOUT)
+            .withThrowableThat()
+            .withMessageContaining("TOKEN_HISTORY_MISMATCH");
+      }
     }
   }
 

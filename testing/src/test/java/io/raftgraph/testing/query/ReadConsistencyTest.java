@@ -199,8 +199,7 @@ final class ReadConsistencyTest {
       // Node 1 has passed this bookmark's index, but in the old history.
       GetRequest laterRead =
           FOLLOWER_READ.toBuilder().setBookmark(writeRisk(cluster, 3, 0)).build();
-      assertFails(
-          () -> readRisk(cluster, 1, laterRead), ErrorCode.INVALID_ARGUMENT, "force-leader");
+      assertFails(() -> readRisk(cluster, 1, laterRead), ErrorCode.UNAVAILABLE, "force-leader");
       cluster.healNetwork();
       cluster.wipeNodes(1, 2);
 

@@ -9,6 +9,7 @@ import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.Node;
 import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.protocol.v1.Consistency;
 import io.raftgraph.protocol.v1.ForceLeaderRequest;
@@ -17,6 +18,8 @@ import io.raftgraph.protocol.v1.GetRequest;
 import io.raftgraph.protocol.v1.GetResponse;
 import io.raftgraph.protocol.v1.MembershipChange;
 import io.raftgraph.protocol.v1.NodeInfo;
+import io.raftgraph.protocol.v1.StatusRequest;
+import io.raftgraph.protocol.v1.StatusResponse;
 import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.protocol.v1.WriteResponse;
 import io.raftgraph.raft.HistoryEpochs;
@@ -30,6 +33,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Recovery plans and membership changes that meet a live leader, another plan or a delay. */
@@ -121,9 +125,11 @@ class FenceTest {
     assertThat(cluster.findNewestTopology().orElseThrow().getPreferredLeader(0)).isEqualTo(3);
   }
 
-  @Test
-  void laterOfTwoIndependentPlansKeepsServingAndTheEarlierStops() {
+  @ParameterizedTest
+  @ValueSource(longs = {0, 3_600_000})
+  void laterOfTwoIndependentPlansKeepsServingAndTheEarlierStops(long clockErrorMs) {
     Machine first = cluster.getMachine(3);
+    first.wallClockOffsetMs = clockErrorMs;
     Machine second = cluster.getMachine(1);
     cluster.getOtherMachines(first).forEach(shard::stopNode);
     shard.forceLeader(first);
@@ -206,6 +212,128 @@ class FenceTest {
   }
 
   @Test
+  void restartBeforeAMistakenPlanIsKnownDoesNotStopTheMajority() {
+    Machine isolated = cluster.getMachine(3);
+    Runnable healNetwork = cluster.network.isolateMachine(isolated);
+    shard.forceLeader(isolated);
+    cluster.crashNode(cluster.getMachine(1), 0);
+    shard.scheduler.runFor(10 * SECOND_NS);
+    healNetwork.run();
+    shard.scheduler.runFor(10 * SECOND_NS);
+
+    assertThat(cluster.getOtherMachines(isolated))
+        .map(shard::getReplica)
+        .allMatch(Replica::isCurrent)
+        .anyMatch(Replica::isLeader);
+  }
+
+  @Test
+  void nodeThatStartsInReachOfAMistakenPlanServesAfterItsNextRestart() {
+    Machine isolated = cluster.getMachine(3);
+    Machine restarted = cluster.getMachine(1);
+    Runnable healNetwork = cluster.network.isolateMachine(isolated);
+    shard.forceLeader(isolated);
+    shard.stopNode(restarted);
+    shard.scheduler.runFor(5 * SECOND_NS);
+    healNetwork.run();
+    shard.startNode(restarted);
+    shard.scheduler.runFor(5 * SECOND_NS);
+    assertThat(shard.describeProblems(1)).contains("Node 1 is fenced");
+
+    shard.stopNode(isolated);
+    cluster.getOtherMachines(isolated).forEach(machine -> cluster.crashNode(machine, 0));
+    shard.scheduler.runFor(10 * SECOND_NS);
+
+    assertThat(cluster.getOtherMachines(isolated))
+        .map(shard::getReplica)
+        .allMatch(Replica::isCurrent)
+        .anyMatch(Replica::isLeader);
+  }
+
+  @Test
+  void lostMajorityThatStartsJustBeforeTheSurvivorServesNothing() {
+    Machine survivor = cluster.getMachine(3);
+    cluster.getOtherMachines(survivor).forEach(shard::stopNode);
+    shard.forceLeader(survivor);
+    shard.stopNode(survivor);
+
+    cluster.getOtherMachines(survivor).forEach(shard::startNode);
+    shard.scheduler.runFor(SECOND_NS);
+    shard.startNode(survivor);
+    shard.scheduler.runFor(5 * SECOND_NS);
+
+    assertThat(cluster.getOtherMachines(survivor))
+        .map(shard::getReplica)
+        .noneMatch(Replica::isCurrent);
+    assertThat(shard.getReplica(survivor).isLeader()).isTrue();
+  }
+
+  @Test
+  void fencedSurvivorOfAnotherPlanDoesNotStopANodeThatJoinsLater() {
+    Machine first = cluster.getMachine(3);
+    cluster.getOtherMachines(first).forEach(shard::stopNode);
+    shard.forceLeader(first);
+    shard.stopNode(first);
+    shard.startNode(cluster.getMachine(1));
+    shard.forceLeader(cluster.getMachine(1));
+    shard.startNode(first);
+    shard.scheduler.runFor(10 * SECOND_NS);
+
+    ScriptedShard.wipeNode(cluster, cluster.getMachine(2));
+    shard.startNode(cluster.getMachine(2));
+    shard.scheduler.runFor(10 * SECOND_NS);
+
+    assertThat(shard.getReplica(cluster.getMachine(2)).isCurrent()).isTrue();
+  }
+
+  @Test
+  void nodesThatHaveMissedAPlanRefuseItsBookmarksWithARetryableError() {
+    Machine survivor = cluster.getMachine(3);
+    cluster.getOtherMachines(survivor).forEach(shard::stopNode);
+    shard.forceLeader(survivor);
+    VertexId vertex = BlockingCluster.findVertex("account", 0);
+    String bookmark =
+        shard
+            .call(
+                3,
+                Mutations.createRequest(Mutations.putVertex(vertex, Map.of())),
+                WriteResponse.parser())
+            .getBookmark();
+    shard.simulation.clients.stopLoad();
+    var _ = cluster.network.isolateMachine(survivor);
+    cluster.getOtherMachines(survivor).forEach(shard::startNode);
+    shard.scheduler.runFor(2 * SECOND_NS);
+
+    GetRequest read =
+        GetRequest.newBuilder()
+            .setVertex(vertex)
+            .setConsistency(Consistency.FOLLOWER)
+            .setBookmark(bookmark)
+            .build();
+    assertThatThrownBy(() -> shard.call(1, read, GetResponse.parser()))
+        .hasMessageContainingAll("UNAVAILABLE", "may have missed");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"LEADER", "FOLLOWER"})
+  void returningLeaderAnswersNoReadBeforeItHearsOfThePlan(Consistency consistency) {
+    Machine leader = shard.findLeader();
+    Machine survivor = cluster.getOtherMachines(leader).getFirst();
+    cluster.getOtherMachines(survivor).forEach(shard::stopNode);
+    shard.forceLeader(survivor);
+    var _ = cluster.network.isolateMachine(leader);
+    shard.startNode(leader);
+
+    GetRequest read =
+        GetRequest.newBuilder()
+            .setVertex(BlockingCluster.findVertex("account", 0))
+            .setConsistency(consistency)
+            .build();
+    assertThatThrownBy(() -> shard.call(leader.nodeId, read, GetResponse.parser()))
+        .isInstanceOf(RaftGraphException.class);
+  }
+
+  @Test
   @ExpectedFailure(
       "a majority that is only cut off acknowledges writes that the rebuilt shard lacks")
   void writesOfAMajorityThatIsCutOffReachTheRebuiltShard() {
@@ -241,6 +369,27 @@ class FenceTest {
 
     assertThat(node.isFenced()).isFalse();
     assertThat(shard.getReplica(cluster.getMachine(3)).isLeader()).isTrue();
+  }
+
+  @Test
+  void statusNamesARunningRebuild() {
+    Machine survivor = cluster.getMachine(3);
+    cluster.getOtherMachines(survivor).forEach(shard::stopNode);
+    var _ = BlockingCluster.send(survivor, RecoverySimulation.REQUEST, false);
+    List<CompletableFuture<byte[]>> responses = new ArrayList<>();
+    cluster.scheduler.scheduleWhen(
+        () -> shard.getReplica(survivor).getRaft().isRebuilding(),
+        10 * SECOND_NS,
+        () ->
+            responses.add(
+                BlockingCluster.send(survivor, StatusRequest.getDefaultInstance(), false)));
+    shard.scheduler.runFor(10 * SECOND_NS);
+
+    assertThat(
+            BlockingCluster.parseResponse(responses.getFirst(), StatusResponse.parser()).toString())
+        .contains("has finished the rebuild")
+        .doesNotContain("permanently lost");
+    assertThat(shard.describeProblems(3)).doesNotContain("rebuild");
   }
 
   private Machine addNode() {
