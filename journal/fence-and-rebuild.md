@@ -34,6 +34,9 @@ These options were reasoned about, not measured:
 | A majority is exempt at once | Two lost nodes that start together can find each other before the survivor, and would serve the old history forever |
 | A majority is exempt after 3 s; between two minorities, the node that has just returned stops | Built. A lost majority that has served for longer without hearing of the plan now goes on, like one that was only cut off |
 
+Seeds 8100040 and 8100124 of `--focus RECOVERY` then failed: the simulated operator keeps the plan with the later wall time, and an independent plan had fenced a member of it.
+That operator now restarts such a member after stopping the other side, as the manual says.
+
 Rejected: rebuilding the lost shards in order, each treating the earlier ones as intact. It needs no link positions, but one lagging survivor would then
 discard edges that another survivor holds.
 

@@ -202,8 +202,8 @@ final class RecoverySimulation {
   }
 
   /**
-   * Stops the nodes of other plans, repeats the request until it has nothing to do, and then wipes
-   * them.
+   * Stops the nodes of other plans, restarts the fenced members, repeats the request until it has
+   * nothing to do, and then wipes them.
    */
   private void finishRecovery() {
     for (int attempt = 0; attempt < MAX_FINAL_ATTEMPTS; attempt++) {
@@ -218,7 +218,13 @@ final class RecoverySimulation {
       requireNonNull(machinesByMembership.get(false))
           .forEach(machine -> cluster.crashNode(machine, UNTIL_WIPED_NS));
       List<Machine> members = requireNonNull(machinesByMembership.get(true));
-      if (members.isEmpty()) {
+      // Nothing orders independent plans, so one of the stopped nodes may have fenced a member.
+      List<Machine> fencedMembers =
+          members.stream()
+              .filter(machine -> requireNonNull(machine.process).getEngine().getNode().isFenced())
+              .toList();
+      fencedMembers.forEach(machine -> cluster.crashNode(machine, 0));
+      if (members.isEmpty() || !fencedMembers.isEmpty()) {
         continue;
       }
       Message result = runRequest(scheduler.drawElement(members));
