@@ -35,32 +35,43 @@ final class CallbackQueue {
 
   /** Counts {@code byteCount} until {@code callback} starts. Throws if the executor does. */
   void addCallback(Runnable callback, long byteCount) {
-    submitCallback(callback, byteCount, queuedBytes);
+    try {
+      executor.execute(countUntilStart(callback, byteCount, queuedBytes));
+    } catch (RuntimeException rejection) {
+      queuedBytes.addAndGet(-byteCount);
+      throw rejection;
+    }
   }
 
   /**
-   * Like {@link #addCallback}, so that a callback that sends another request does not recurse. Runs
-   * {@code callback} on the calling thread once {@link #MAX_REFUSAL_BYTES} are queued.
+   * Queues {@code callback}, so that it does not recurse if it sends another request. Runs it on
+   * the calling thread once {@link #MAX_REFUSAL_BYTES} are queued.
+   *
+   * @param loop submits the results too. A worker of a {@code ForkJoinPool} prefers the tasks that
+   *     it submits itself, so its refusals would starve the results that keep the client full.
    */
-  void addRefusal(Runnable callback, long byteCount) {
+  void addRefusal(Runnable callback, long byteCount, Executor loop) {
     if (refusalBytes.get() < MAX_REFUSAL_BYTES) {
-      submitCallback(callback, byteCount, refusalBytes);
+      Runnable task = countUntilStart(callback, byteCount, refusalBytes);
+      submitOrRun(loop, () -> submitOrRun(executor, task));
     } else {
       callback.run();
     }
   }
 
-  private void submitCallback(Runnable callback, long byteCount, AtomicLong byteCounter) {
-    byteCounter.addAndGet(byteCount);
+  private static Runnable countUntilStart(Runnable callback, long byteCount, AtomicLong counter) {
+    counter.addAndGet(byteCount);
+    return () -> {
+      counter.addAndGet(-byteCount);
+      callback.run();
+    };
+  }
+
+  private static void submitOrRun(Executor executor, Runnable task) {
     try {
-      executor.execute(
-          () -> {
-            byteCounter.addAndGet(-byteCount);
-            callback.run();
-          });
+      executor.execute(task);
     } catch (RuntimeException rejection) {
-      byteCounter.addAndGet(-byteCount);
-      throw rejection;
+      task.run();
     }
   }
 }

@@ -9,6 +9,7 @@ import io.raftgraph.protocol.v1.WriteRequest;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** Completes the future of a {@link TypedCall} through a {@link CallbackQueue}. */
@@ -52,15 +53,13 @@ final class FutureHandler<R> implements ResponseHandler {
   }
 
   /** Reports that the client did not admit the call. */
-  void reportRefusal(ErrorDetail error) {
+  void reportRefusal(ErrorDetail error, Executor loop) {
     WriteRequest retryRequest = findRetryRequest(error);
     long retryBytes = retryRequest == null ? 0 : retryRequest.getSerializedSize();
-    try {
-      callbacks.addRefusal(
-          createFailureTask(future, error, retryRequest), PendingCall.OVERHEAD_BYTES + retryBytes);
-    } catch (RuntimeException rejection) {
-      future.completeExceptionally(rejection);
-    }
+    callbacks.addRefusal(
+        createFailureTask(future, error, retryRequest),
+        PendingCall.OVERHEAD_BYTES + retryBytes,
+        loop);
   }
 
   /** Static, so that the queued task does not retain the request. */

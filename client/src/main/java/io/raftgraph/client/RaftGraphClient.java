@@ -435,7 +435,7 @@ public final class RaftGraphClient implements AutoCloseable {
       refusal = dispatcher.submitCall(pendingCall);
     }
     if (refusal != null) {
-      handler.reportRefusal(refusal);
+      handler.reportRefusal(refusal, loop);
     }
     return handler.future;
   }

@@ -11,8 +11,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -80,6 +83,43 @@ class ClientMemoryTest {
       assertThat(loops.stream().filter(loop -> loop.hasRecursed).count()).isZero();
       callbacks.take().run();
     }
+  }
+
+  /** A worker of a {@link ForkJoinPool} prefers the tasks that it has submitted itself. */
+  @Test
+  void repeatedRefusalsDoNotStarveResponses() throws InterruptedException {
+    ForkJoinPool pool = new ForkJoinPool(1);
+    CountDownLatch responses = new CountDownLatch(2000);
+    try {
+      client =
+          nodes.connectClient(
+              builder ->
+                  builder.setMaxInFlightBytes(MAX_IN_FLIGHT_BYTES).setCallbackExecutor(pool));
+      for (int loop = 0; loop < 500; loop++) {
+        pool.execute(() -> sendUntilAnswered(responses));
+      }
+
+      assertThat(responses.await(20, TimeUnit.SECONDS)).isTrue();
+    } finally {
+      while (responses.getCount() > 0) {
+        responses.countDown();
+      }
+      pool.shutdown();
+    }
+  }
+
+  private void sendUntilAnswered(CountDownLatch responses) {
+    client
+        .getAsync(GET)
+        .whenComplete(
+            (response, failure) -> {
+              if (failure == null) {
+                responses.countDown();
+              }
+              if (responses.getCount() > 0) {
+                sendUntilAnswered(responses);
+              }
+            });
   }
 
   private final class ClosedLoop {
