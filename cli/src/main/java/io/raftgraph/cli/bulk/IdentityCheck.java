@@ -55,6 +55,10 @@ final class IdentityCheck {
           "Unknown",
           "UNKNOWN",
           "(blank)",
+          "REDACTED",
+          "[REDACTED]",
+          "[redacted]",
+          "<redacted>",
           "-",
           "--",
           "?",
@@ -80,15 +84,7 @@ final class IdentityCheck {
   /** {@code 12e34} has neither a point nor a sign, and is common among hexadecimal ids. */
   private static final Pattern DAMAGED_NUMBER =
       Pattern.compile(
-          "[+-]?\\d++(?:(?<scientific>(?:[.,]\\d++[eE][+-]?|[eE][+-])\\d++)|(?<decimal>[.,]0++)|(?:,\\d{3})++(?:\\.0++)?)"
-              + "|(?<masked>(?=\\D*+\\d)[\\d -]*+(?:[Xx][ -]?){4,}+[\\d -]*+|###++)");
-
-  /** Unlike X, these mask any text, as in {@code j***@example.com}. */
-  private static final String ASTERISK_MASK = "***";
-
-  private static final String BULLET_MASK = "\u2022\u2022\u2022";
-  private static final String MASKED_PROBLEM =
-      "is masked, so different keys may look alike; export the complete keys or tokens for them";
+          "[+-]?\\d++(?:(?<scientific>(?:[.,]\\d++[eE][+-]?|[eE][+-])\\d++)|(?<decimal>[.,]0++)|(?:,\\d{3})++(?:\\.0++)?)");
 
   private static final Pattern TOTAL = Pattern.compile("(?i)((grand )?totals?|sum):?");
   private static final CharMatcher DIGITS = CharMatcher.inRange('0', '9');
@@ -224,8 +220,8 @@ final class IdentityCheck {
         !row.types().isEmpty()
             && row.types().get(column.index()) == FieldType.DOUBLE
             && (text.contains("e") || text.contains("E"));
-    if (text.contains(ASTERISK_MASK) || text.contains(BULLET_MASK)) {
-      return MASKED_PROBLEM;
+    if (MaskedKeys.isMasked(stripped)) {
+      return "is masked, so different keys may look alike; export the complete keys or tokens for them";
     }
     if (!isJsonExponent && !number.reset(stripped).matches()) {
       return null;
@@ -233,10 +229,8 @@ final class IdentityCheck {
     if (isJsonExponent || number.group("scientific") != null) {
       return "is in scientific notation, which rounds different keys to one; export the column as text";
     }
-    return number.group("masked") != null
-        ? MASKED_PROBLEM
-        : "has %s, and so differs from the plain integer; export the column as text"
-            .formatted(number.group("decimal") != null ? "a decimal point" : "digit grouping");
+    return "has %s, and so differs from the plain integer; export the column as text"
+        .formatted(number.group("decimal") != null ? "a decimal point" : "digit grouping");
   }
 
   private void checkSingleLabel(Row row, Column column) {

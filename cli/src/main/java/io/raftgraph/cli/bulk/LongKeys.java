@@ -1,17 +1,28 @@
 package io.raftgraph.cli.bulk;
 
 import com.google.common.base.CharMatcher;
+import java.util.HashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Summarizes a column's decimal or hexadecimal keys that have more digits than a spreadsheet keeps,
  * in consecutive rows. A number that ends with 0 and lacks the check digit of a card number counts
- * as rounded, unless the column has an <em>arbitrary</em> key: one that is neither such a number
- * nor a card number.
+ * as rounded, unless the column has at least one <em>arbitrary</em> key for every ten such numbers.
+ * An arbitrary key is neither such a number nor a card number. Among random numbers, nine are
+ * arbitrary for each that looks rounded.
  */
 final class LongKeys {
   /** A spreadsheet replaces the later digits of an integer with zeros. */
   private static final int SPREADSHEET_DIGIT_COUNT = 15;
+
+  private static final int MAX_ROUNDED_KEYS_PER_ARBITRARY_KEY = 10;
+
+  /** Bounds the memory. A column with this many arbitrary keys is accepted. */
+  private static final int MAX_ARBITRARY_KEY_COUNT = 100;
+
+  private static final int MAX_ROUNDED_KEY_COUNT =
+      MAX_ROUNDED_KEYS_PER_ARBITRARY_KEY * MAX_ARBITRARY_KEY_COUNT;
 
   private static final CharMatcher HEXADECIMAL_LETTERS = CharMatcher.anyOf("abcdefABCDEF");
   private static final CharMatcher HEXADECIMAL_DIGITS =
@@ -22,7 +33,8 @@ final class LongKeys {
 
   private @Nullable String firstKey;
   private boolean hasSeveralKeys;
-  private boolean hasArbitraryKey;
+  private final Set<String> arbitraryKeys = new HashSet<>();
+  private final Set<String> roundedKeys = new HashSet<>();
   private @Nullable Key roundedKey;
 
   static boolean isLongKey(String key) {
@@ -30,18 +42,21 @@ final class LongKeys {
   }
 
   void addKey(String key, long line) {
-    if (hasArbitraryKey || key.startsWith("0") || HEXADECIMAL_LETTERS.matchesAnyOf(key)) {
-      hasArbitraryKey = true;
+    if (arbitraryKeys.size() == MAX_ARBITRARY_KEY_COUNT) {
       return;
     }
     countKey(key);
-    if (hasLuhnCheckDigit(key)) {
+    boolean isNumber = !key.startsWith("0") && !HEXADECIMAL_LETTERS.matchesAnyOf(key);
+    if (isNumber && hasLuhnCheckDigit(key)) {
       return;
     }
-    if (!key.endsWith("0")) {
-      hasArbitraryKey = true;
-    } else if (roundedKey == null) {
-      roundedKey = new Key(key, line);
+    if (!isNumber || !key.endsWith("0")) {
+      arbitraryKeys.add(key);
+    } else {
+      addKeyUpTo(MAX_ROUNDED_KEY_COUNT, roundedKeys, key);
+      if (roundedKey == null) {
+        roundedKey = new Key(key, line);
+      }
     }
   }
 
@@ -50,7 +65,8 @@ final class LongKeys {
       countKey(later.firstKey);
     }
     hasSeveralKeys |= later.hasSeveralKeys;
-    hasArbitraryKey |= later.hasArbitraryKey;
+    later.arbitraryKeys.forEach(key -> addKeyUpTo(MAX_ARBITRARY_KEY_COUNT, arbitraryKeys, key));
+    later.roundedKeys.forEach(key -> addKeyUpTo(MAX_ROUNDED_KEY_COUNT, roundedKeys, key));
     if (roundedKey == null) {
       roundedKey = later.roundedKey;
     }
@@ -59,7 +75,16 @@ final class LongKeys {
 
   /** Returns the first rounded key. A column's only key is no evidence of rounding. */
   @Nullable Key findRoundedKey() {
-    return hasSeveralKeys && !hasArbitraryKey ? roundedKey : null;
+    return hasSeveralKeys
+            && roundedKeys.size() > MAX_ROUNDED_KEYS_PER_ARBITRARY_KEY * arbitraryKeys.size()
+        ? roundedKey
+        : null;
+  }
+
+  private static void addKeyUpTo(int maxSize, Set<String> keys, String key) {
+    if (keys.size() < maxSize) {
+      keys.add(key);
+    }
   }
 
   private void countKey(String key) {

@@ -7,6 +7,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -46,6 +48,19 @@ class IdentityImportTest {
         "j***@example.com|masked",
         "\u2022\u2022\u2022\u2022 3456|masked",
         "########|masked",
+        "*1234|masked",
+        "\u2022\u2022 1234|masked",
+        "\u25CF\u25CF\u25CF\u25CF 1234|masked",
+        "400012...3456|masked",
+        "400012######3456|masked",
+        "DE89XXXXXXXXXXXXXX3000|masked",
+        "GB29 NWBK XXXX XXXX XX68 19|masked",
+        "Visa XXXX-1234|masked",
+        "+1 (XXX) XXX-1234|masked",
+        "192.168.xxx.xxx|masked",
+        "192.168.*.*|masked",
+        "XXX-XX-XXXX|masked",
+        "[REDACTED]|missing value",
         "M\uFFFDller|lost a character"
       })
   void damagedKeyIsRefusedInEveryFormatUnlessItsColumnIsVerbatim(String key, String cause)
@@ -85,6 +100,12 @@ class IdentityImportTest {
         "x1x2x3x4",
         "DEUTDEFFXXX",
         "PAYPAL *SHOP",
+        "UBER *1234",
+        "#1234",
+        "*123#",
+        "aB3XXXX9k",
+        "Castlemaine XXXX",
+        "+1 (415) 555-0100 x12",
         "O'Brien"
       })
   void ordinaryKeyIsAccepted(String key) throws IOException {
@@ -133,6 +154,25 @@ class IdentityImportTest {
         "account,card\n" + "a,4111111111111111\n".repeat(50_000) + "b,4000123456789010\n";
 
     importText(EDGE_OPTIONS, content).assertRefusal(":50002:", "rounded", "--verbatim 'card'");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"4111111111111112", "0000000000000000", "9f86d081884c7d65"})
+  void oneOtherKeyDoesNotHideAColumnOfRoundedKeys(String otherKey) throws IOException {
+    String content = "account,card\n" + ("a," + otherKey + "\n").repeat(50_000);
+
+    importText(EDGE_OPTIONS, content + createRows(4000123456789010L, 10, 20))
+        .assertRefusal(":50002:", "rounded");
+  }
+
+  @Test
+  void consecutiveLongKeysAreAcceptedEvenIfMostRowsHaveOneThatEndsWithZero() throws IOException {
+    String content =
+        "account,card\n"
+            + "a,4000123456789010\n".repeat(50_000)
+            + createRows(4000123456789010L, 1, 20_000);
+
+    assertThat(importText(EDGE_OPTIONS, content).exitCode()).isZero();
   }
 
   @Test
@@ -206,6 +246,12 @@ class IdentityImportTest {
     DryRun result = importText("--verbatim " + column + " " + options, content);
     assertThat(result.exitCode()).isZero();
     assertThat(result.outputLines().get(1)).contains("\"key\":\"" + key + '"');
+  }
+
+  private static String createRows(long firstKey, int step, int rowCount) {
+    return IntStream.range(0, rowCount)
+        .mapToObj(index -> "a," + (firstKey + (long) index * step) + "\n")
+        .collect(Collectors.joining());
   }
 
   private DryRun importText(String options, String content) throws IOException {

@@ -268,6 +268,12 @@ class StoredDataImportIT {
   }
 
   @Test
+  @ExpectedFailure("An import does not detect a mask that looks like an ordinary key")
+  void keyWithAShortMaskIsRefused() throws IOException {
+    assertRefused(importEdges("swiped", "from,to\nann,xx1234\nbob,xx1234"), "masked");
+  }
+
+  @Test
   void typeOfAVertexLabelOutsideTheSampleIsChecked() throws IOException {
     runImport("~id,~label,mcc:Int\nk0,kiosk,5411", List.of()).requireSuccess();
     // With "kiosk", the sample has the label but not its column.
