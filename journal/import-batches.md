@@ -10,7 +10,7 @@ label has neither edges nor a batch, or if it repeats the label's first import. 
 
 | Question | Chosen | Rejected |
 |---|---|---|
-| Which stored edges count as an earlier import? | Any edge of the label. The server reuses the scan that guards a new TTL, which ends at the first edge | Only keys that look derived: that reads every edge of the label, and guesses again |
+| Which stored edges count as an earlier import? | Any edge of the label. The importer asks with the search for [types](#types), which ends at the first edge | Only keys that look derived: that reads every edge of the label, and guesses again |
 | Do backups and exports carry the records? | No. A label with edges and no record refuses, so a lost record costs one `--batch default` and never a row. The same holds after an upgrade or a lost metadata group | Two more formats and a rule to merge records, to save one option |
 | What is recorded? | Per label: the fingerprint of the first import, and the 10 newest names for the error message | One value per batch: hourly batches would grow the metadata that every node caches, and no decision needs them |
 | What is "the same files"? | The rows in any order, and the absolute paths | Rows alone, or with file names: `monday/fares.csv` and `tuesday/fares.csv` with the same single fare would merge |
@@ -22,8 +22,10 @@ Rows of 0.1.0 and those that `--equal-values` matched are no longer recognized.
 ## Types
 
 The plan was to take types only from the schema, the files and `--type`. The schema is optional, though, and without one a day's file with the
-code `0742` stores strings and the next day's stores integers, which no filter matches together. So a bounded sample stayed: 256 vertices, or
-the newest 4 edges of at most about 770 vertices. It replaces a search that read every vertex for each new edge property, and it can miss a rare property.
+code `0742` stores strings and the next day's stores integers, which no filter matches together. A bounded sample of the stored edges came first, and
+[missed rare properties](bugs/import-sampled-edges-miss-type.md). Now `SearchEdges` scans one shard's out halves of a label on its leader, in pages of 200 ms, and the importer
+drives all shards in rounds until every property has a value. It shares `RowCursor` with the schema validation. That validation itself needs a candidate schema and the role `admin`,
+and the scan for TTLs cannot end a page inside a list. Refusing every undeclared property of a label with edges would have needed no scan, but options for each day's file.
 Recording the types of imports was the alternative; it would miss what applications wrote, and everything after a restore.
 
 ## Damaged keys
@@ -50,3 +52,6 @@ Release 0.3.0 and this change ran alternately, in seconds:
 | Dry run with `--key`, which shows the cost of checking every key | 3.5, 3.6, 4.2 | 4.1, 5.0, 3.9 |
 
 164 variants of three samples (CSV edges, JSON Lines and Neo4j vertices) gave no crash and no misread, and each rejection named its cause.
+
+An import of one row with default options, into one node with 2 loops, 16 shards, 10M vertices and 5M edges, at a load of 45 to 57 on 32 cores: 10.4, 10.6 and 8.8 s with a new label;
+14.1, 14.6 and 9.9 s with a new property of the 5M edges' label; 1.9 s (one run) with a property that they have.

@@ -3,6 +3,7 @@ package io.raftgraph.engine;
 import io.raftgraph.engine.background.BackgroundScheduler;
 import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.engine.lifecycle.EdgeExpiry;
+import io.raftgraph.engine.lifecycle.EdgeSearchPage;
 import io.raftgraph.engine.lifecycle.ImportBatches;
 import io.raftgraph.engine.lifecycle.RestoreStates;
 import io.raftgraph.engine.membership.MembershipService;
@@ -109,6 +110,7 @@ public final class Engine implements AutoCloseable {
       EdgeExpiry.install(loop, loopReplicas, clock, controlPlane.getStore(loop), mirrors);
       RestoreStates.install(loop);
       ImportBatches.install(loop);
+      EdgeSearchPage.install(loop, loopReplicas);
       schemas.install(loop, loopReplicas, mirrors);
       Verification.install(loop, loopReplicas, mirrors);
       MembershipService.install(loop, loopReplicas, controlPlane, getCapacity.apply(loop));

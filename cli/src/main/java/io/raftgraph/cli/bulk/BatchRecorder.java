@@ -4,8 +4,6 @@ import static io.raftgraph.cli.bulk.InvalidRowException.quoteText;
 
 import io.raftgraph.cli.common.CommandException;
 import io.raftgraph.client.RaftGraphClient;
-import io.raftgraph.protocol.RaftGraphException;
-import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.MaintenanceServiceGrpc;
 import io.raftgraph.protocol.v1.RecordImportBatchRequest;
 import io.raftgraph.protocol.v1.RecordImportBatchResponse;
@@ -18,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param batch null if the command names none
  */
-record BatchRecorder(RaftGraphClient client, @Nullable String batch) {
+record BatchRecorder(RaftGraphClient client, EdgeSearch edges, @Nullable String batch) {
   /** Throws if the rows with {@code label} need a batch name and have none. */
   void recordBatch(String label, long fingerprint) {
     RecordImportBatchResponse response = sendRequest(label, fingerprint);
@@ -28,22 +26,14 @@ record BatchRecorder(RaftGraphClient client, @Nullable String batch) {
   }
 
   private RecordImportBatchResponse sendRequest(String label, long fingerprint) {
-    try {
-      return client.call(
-          MaintenanceServiceGrpc.getRecordImportBatchMethod().toBuilder().setSafe(true).build(),
-          RecordImportBatchRequest.newBuilder()
-              .setLabel(label)
-              .setBatch(Objects.requireNonNullElse(batch, ""))
-              .setFingerprint(fingerprint | 1)
-              .build());
-    } catch (RaftGraphException e) {
-      if (batch != null || e.getCode() != ErrorCode.UNAVAILABLE) {
-        throw e;
-      }
-      throw new CommandException(
-          "cannot check whether the label %s has edges, which may scan all vertices: %s%n  Raise --timeout, or add --batch NAME, which needs no scan."
-              .formatted(quoteText(label), e.getMessage()));
-    }
+    return client.call(
+        MaintenanceServiceGrpc.getRecordImportBatchMethod().toBuilder().setSafe(true).build(),
+        RecordImportBatchRequest.newBuilder()
+            .setLabel(label)
+            .setBatch(Objects.requireNonNullElse(batch, ""))
+            .setFingerprint(fingerprint | 1)
+            .setLabelHasEdges(batch == null && edges.hasEdges(label))
+            .build());
   }
 
   private static String describeRefusal(String label, List<String> batches) {

@@ -139,10 +139,10 @@ public final class ImportCommand implements Callable<Integer> {
             new RejectsFile(getRejectsPath(), rejectsBytes, totals, errorOutput)) {
       List<ImportSource> sources =
           analysis.analyzeFiles(getInputs(), warning -> errorOutput.println("warning: " + warning));
-      if (client != null) {
+      if (client != null && graph != null) {
         analysis
             .getFingerprintsByLabel()
-            .forEach(new BatchRecorder(client, mapping.batch)::recordBatch);
+            .forEach(new BatchRecorder(client, graph.getEdgeSearch(), mapping.batch)::recordBatch);
         policies.applyPolicies(client, errorOutput);
       }
       ImportReport report = new ImportReport(output, sources);

@@ -5,7 +5,6 @@ import com.google.common.collect.Lists;
 import io.raftgraph.protocol.Limits;
 import io.raftgraph.protocol.v1.Mutation;
 import io.raftgraph.protocol.v1.Property;
-import io.raftgraph.protocol.v1.VertexId;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
@@ -40,11 +39,8 @@ final class KnownTypes {
         new TypeKey(label, property), _ -> EnumSet.noneOf(FieldType.class));
   }
 
-  /**
-   * Adds the stored type of each of {@code properties} that has none yet. The search covers all
-   * vertices, but only a sample of the edges, starting with those at {@code endpoints}.
-   */
-  void loadStoredTypes(ElementLabel label, List<String> properties, List<VertexId> endpoints) {
+  /** Adds the stored type of each of {@code properties} that has none yet. */
+  void loadStoredTypes(ElementLabel label, List<String> properties) {
     // The conversion rejects the rows that have a longer label or name.
     if (graph == null || !StoredGraph.isValidLabel(label.name)) {
       return;
@@ -54,26 +50,28 @@ final class KnownTypes {
             .filter(
                 name ->
                     !name.isEmpty() && Utf8.encodedLength(name) <= Limits.MAX_PROPERTY_NAME_BYTES)
+            .filter(name -> getTypes(label, name).isEmpty())
             .toList();
+    if (label.isEdge) {
+      addTypes(label, graph.getEdgeSearch().findProperties(label.name, validNames));
+      return;
+    }
     for (List<String> names : Lists.partition(validNames, StoredGraph.MAX_NAMES_PER_READ)) {
-      while (loadNextType(graph, label, names, endpoints)) {
-        // The elements with one property may have filled the page.
+      while (loadNextVertexType(graph, label, names)) {
+        // The vertices with one property may have filled the page.
       }
     }
   }
 
   /** Returns whether one more of {@code properties} has got a type. */
-  private boolean loadNextType(
-      StoredGraph graph, ElementLabel label, List<String> properties, List<VertexId> endpoints) {
+  private boolean loadNextVertexType(
+      StoredGraph graph, ElementLabel label, List<String> properties) {
     List<String> names =
         properties.stream().filter(name -> getTypes(label, name).isEmpty()).toList();
     if (names.isEmpty()) {
       return false;
     }
-    List<Property> stored =
-        label.isEdge
-            ? graph.findEdgeProperties(label.name, names, endpoints)
-            : graph.findVertexProperties(label.name, names);
+    List<Property> stored = graph.findVertexProperties(label.name, names);
     addTypes(label, stored);
     return !stored.isEmpty();
   }

@@ -1,19 +1,13 @@
 package io.raftgraph.cli.bulk;
 
-import com.google.common.base.Throwables;
 import com.google.common.base.Utf8;
-import io.raftgraph.client.Elements;
 import io.raftgraph.client.RaftGraphClient;
 import io.raftgraph.client.stream.ChangeConsumer;
 import io.raftgraph.client.stream.ChangeEvent;
 import io.raftgraph.client.stream.ChangeHandler;
 import io.raftgraph.client.stream.StartPosition;
 import io.raftgraph.protocol.Limits;
-import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.Change;
-import io.raftgraph.protocol.v1.Direction;
-import io.raftgraph.protocol.v1.Edge;
-import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.Filter;
 import io.raftgraph.protocol.v1.GetRequest;
 import io.raftgraph.protocol.v1.GetResponse;
@@ -22,9 +16,6 @@ import io.raftgraph.protocol.v1.PutEdge;
 import io.raftgraph.protocol.v1.ScanVerticesRequest;
 import io.raftgraph.protocol.v1.ScanVerticesResponse;
 import io.raftgraph.protocol.v1.SnapshotRow;
-import io.raftgraph.protocol.v1.Step;
-import io.raftgraph.protocol.v1.TraverseRequest;
-import io.raftgraph.protocol.v1.TraverseResponse;
 import io.raftgraph.protocol.v1.Vertex;
 import io.raftgraph.protocol.v1.VertexId;
 import java.time.Duration;
@@ -43,16 +34,16 @@ final class StoredGraph {
   static final int MAX_NAMES_PER_READ = 48;
 
   private static final int MAX_CONCURRENT_READS = 64;
-  private static final int SAMPLED_VERTEX_COUNT = 256;
-  private static final int SAMPLED_EDGES_PER_VERTEX = 4;
-  private static final int MAX_EXAMINED_EDGES_PER_VERTEX = 100_000;
+  private static final int SCAN_PAGE_SIZE = 256;
 
   private final RaftGraphClient client;
   private final Duration timeout;
+  private final EdgeSearch edgeSearch;
 
   StoredGraph(RaftGraphClient client, Duration timeout) {
     this.timeout = timeout;
     this.client = client;
+    edgeSearch = new EdgeSearch(client, timeout);
   }
 
   static boolean isValidLabel(String label) {
@@ -74,56 +65,8 @@ final class StoredGraph {
         .toList();
   }
 
-  /**
-   * Returns values of {@code names} from the first edges with {@code label} that have any. The
-   * search covers {@code endpoints}, and then the first vertices of the graph.
-   */
-  List<Property> findEdgeProperties(String label, List<String> names, List<VertexId> endpoints) {
-    Stream<VertexId> vertices =
-        Stream.concat(
-            endpoints.stream()
-                .filter(
-                    id ->
-                        isValidLabel(id.getLabel())
-                            && Utf8.encodedLength(id.getKey()) <= Limits.MAX_KEY_BYTES),
-            scanPages(ScanVerticesRequest.newBuilder().setAllLabels(true))
-                .flatMap(List::stream)
-                .limit(SAMPLED_VERTEX_COUNT)
-                .map(vertex -> Elements.createVertexId(vertex.getLabel(), vertex.getKey())));
-    Step step =
-        Step.newBuilder()
-            .addLabels(label)
-            .setDirection(Direction.BOTH)
-            .setEdgeFilter(createExistenceFilter(names))
-            .setLimit(SAMPLED_EDGES_PER_VERTEX)
-            .build();
-    return runConcurrently(vertices, vertex -> readEdges(vertex, step, names))
-        .filter(edges -> !edges.isEmpty())
-        .findFirst()
-        .orElse(List.of())
-        .stream()
-        .flatMap(edge -> edge.getPropertiesList().stream())
-        .toList();
-  }
-
-  /** Returns no edges if the read exceeds its work budget. */
-  private CompletableFuture<List<Edge>> readEdges(VertexId vertex, Step step, List<String> names) {
-    return client
-        .traverseAsync(
-            TraverseRequest.newBuilder()
-                .addStart(vertex)
-                .addSteps(step)
-                .setResult(TraverseRequest.Result.EDGES)
-                .addAllEdgeProperties(names)
-                .setMaxEdgesExamined(MAX_EXAMINED_EDGES_PER_VERTEX)
-                .build())
-        .thenApply(TraverseResponse::getEdgesList)
-        .exceptionallyCompose(
-            failure ->
-                Throwables.getRootCause(failure) instanceof RaftGraphException error
-                        && error.getCode() == ErrorCode.LIMIT_EXCEEDED
-                    ? CompletableFuture.completedFuture(List.of())
-                    : CompletableFuture.failedFuture(failure));
+  EdgeSearch getEdgeSearch() {
+    return edgeSearch;
   }
 
   /** Matches the elements that have any of {@code names}. */
@@ -153,7 +96,7 @@ final class StoredGraph {
 
   /** Scans as the result is consumed. */
   private Stream<List<Vertex>> scanPages(ScanVerticesRequest.Builder request) {
-    request.setPageSize(SAMPLED_VERTEX_COUNT);
+    request.setPageSize(SCAN_PAGE_SIZE);
     return Stream.iterate(
             Optional.of(client.scanVertices(request.build())),
             Optional::isPresent,

@@ -41,8 +41,7 @@ record TypeChooser(
   List<Column> chooseTypes(List<VertexId> endpoints, Consumer<String> warnings) {
     endpoints.forEach(endpoint -> checkLabel(new ElementLabel(false, endpoint.getLabel())));
     columnsByLabel.keySet().forEach(label -> checkLabel(toElementLabel(label)));
-    columnsByLabel.forEach(
-        (label, columns) -> loadTypes(toElementLabel(label), columns, endpoints));
+    columnsByLabel.forEach((label, columns) -> loadTypes(toElementLabel(label), columns));
 
     List<Column> typedColumns = new ArrayList<>();
     for (Column column : layout.properties()) {
@@ -62,7 +61,7 @@ record TypeChooser(
     }
   }
 
-  private void loadTypes(ElementLabel label, BitSet columns, List<VertexId> endpoints) {
+  private void loadTypes(ElementLabel label, BitSet columns) {
     origins.known.loadStoredTypes(
         label,
         layout.properties().stream()
@@ -71,8 +70,7 @@ record TypeChooser(
             .map(Column::name)
             .filter(name -> origins.declared.permitsProperty(label, name))
             .filter(name -> origins.declared.findType(label, name).isEmpty())
-            .toList(),
-        endpoints);
+            .toList());
   }
 
   private @Nullable ColumnType chooseType(Column column, Consumer<String> warnings) {

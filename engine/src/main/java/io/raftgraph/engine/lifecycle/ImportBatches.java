@@ -7,7 +7,6 @@ import io.raftgraph.graph.mutation.FieldChecks;
 import io.raftgraph.graph.state.SystemValue;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.Limits;
-import io.raftgraph.protocol.v1.EdgeTtl;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.RecordImportBatchRequest;
 import io.raftgraph.protocol.v1.RecordImportBatchResponse;
@@ -108,18 +107,10 @@ public final class ImportBatches {
       storeRecord(stored == null ? 0 : stored.version(), record.addName(request.getBatch()));
     } else if (stored != null) {
       sendResponse(record.fingerprint == request.getFingerprint(), record);
+    } else if (request.getLabelHasEdges()) {
+      sendResponse(false, record);
     } else {
-      // At the end of time, a TTL of 0 covers every edge of the label.
-      EdgeTtl allEdges = EdgeTtl.newBuilder().setLabel(request.getLabel()).build();
-      ExpiredEdgeCount.Listener listener =
-          (edgeCount, _) -> {
-            if (edgeCount == 0) {
-              storeRecord(0, new LabelRecord(request.getFingerprint(), List.of(DEFAULT_BATCH)));
-            } else {
-              sendResponse(false, record);
-            }
-          };
-      new ExpiredEdgeCount(loop, allEdges, Long.MAX_VALUE, context, listener).start();
+      storeRecord(0, new LabelRecord(request.getFingerprint(), List.of(DEFAULT_BATCH)));
     }
   }
 

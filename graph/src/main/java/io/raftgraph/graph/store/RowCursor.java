@@ -7,6 +7,7 @@ import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.ArrayDeque;
 import java.util.BitSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,7 @@ public final class RowCursor {
   private final EdgeCursor edges = new EdgeCursor();
   private final ArrayDeque<EdgeList> remainingLists = new ArrayDeque<>();
   private final byte[] startPosition;
+  private final Predicate<EdgeList> listFilter;
 
   /** The list that {@link #edges} reads, or null on a vertex row. */
   private @Nullable EdgeList list;
@@ -34,7 +36,13 @@ public final class RowCursor {
    * @throws MalformedDataException if {@code position} is neither
    */
   public RowCursor(GraphView view, byte[] position) {
+    this(view, position, _ -> true);
+  }
+
+  /** Skips the lists that {@code listFilter} rejects, except one that contains {@code position}. */
+  public RowCursor(GraphView view, byte[] position, Predicate<EdgeList> listFilter) {
     this.view = view;
+    this.listFilter = listFilter;
     startPosition = position;
     vertices.openScan(view, null);
     if (position.length > 0) {
@@ -51,7 +59,7 @@ public final class RowCursor {
       } else if (!vertices.next()) {
         return false;
       } else {
-        remainingLists.addAll(vertices.edgeLists());
+        addEdgeLists();
         if (vertices.exists()) {
           return true;
         }
@@ -130,9 +138,17 @@ public final class RowCursor {
     return edges.timestampMs();
   }
 
+  private void addEdgeLists() {
+    for (EdgeList candidate : vertices.edgeLists()) {
+      if (listFilter.test(candidate)) {
+        remainingLists.add(candidate);
+      }
+    }
+  }
+
   private void resumeAfter(WireReader position) {
     vertices.openScan(view, readVertexId(position));
-    remainingLists.addAll(vertices.edgeLists());
+    addEdgeLists();
     if (!position.hasRemaining()) {
       return;
     }

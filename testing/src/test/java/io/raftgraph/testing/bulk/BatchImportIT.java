@@ -63,6 +63,25 @@ class BatchImportIT {
   }
 
   @Test
+  void scanForTheEdgesOfALabelMayOutlastTheTimeout(@TempDir Path workDirectory) throws IOException {
+    List<String> lines =
+        IntStream.range(0, 2_000_000).mapToObj(index -> index == 0 ? "~id" : "a" + index).toList();
+    Path vertices = Files.write(workDirectory.resolve("vertices.csv"), lines);
+    Path edges = Files.writeString(workDirectory.resolve("edges.csv"), "~from,~to\nann,bob\n");
+    String progress = "--progress-file=" + workDirectory.resolve("progress.json");
+    try (TestCluster large =
+        TestCluster.start(
+            workDirectory.resolve("cluster"),
+            options -> options.setNodeCount(1).putSetting("node.event_loops", "1"))) {
+      large.runCommand("import", progress, "--timeout=60s", vertices.toString()).requireSuccess();
+
+      large
+          .runCommand("import", progress, "--timeout=2s", "--vertex-label=a", edges.toString())
+          .requireSuccess();
+    }
+  }
+
+  @Test
   void fileWithTheSameNameAndRowsInAnotherDirectoryIsNoRepeat() throws IOException {
     Files.createDirectory(directory.resolve("tuesday"));
     importEdges("fared", "a.csv", MORNING).requireSuccess();

@@ -235,13 +235,18 @@ class StoredDataImportIT {
   }
 
   @Test
-  void edgeListBeyondTheWorkBudgetDoesNotStopAnImport() throws IOException {
+  void typeBeyondTheWorkBudgetOfAReadIsFound() throws IOException {
+    VertexId hub = Elements.createVertexId("account", "hub");
     importEdges("pinged", "from,to\n" + "hub,hub\n".repeat(120_000)).requireSuccess();
+    cluster.getClient().write(Mutations.putEdge(hub, "pinged", hub, "old", -1, Map.of("zip", 1)));
+
     importEdges("pinged", "id,from,to,mcc\n1,hub,hub,0742", "--key=id").requireSuccess();
+    assertRefused(
+        importEdges("pinged", "id,from,to,zip\n2,hub,hub,01067", "--key=id"),
+        "the property is integer");
   }
 
   @Test
-  @ExpectedFailure("An import can give a second type to an undeclared property of edges")
   void typeOfAnEdgeBetweenOtherVerticesIsFound() throws IOException {
     try (TestCluster large = startClusterWithManyVertices("rare-edge")) {
       List<String> options = List.of("--vertex-label=account");
@@ -460,7 +465,7 @@ class StoredDataImportIT {
     return runImport(content, options);
   }
 
-  /** The cluster has more accounts than an import samples. */
+  /** The cluster has more accounts than one page of a scan. */
   private static TestCluster startClusterWithManyVertices(String name) throws IOException {
     TestCluster large =
         TestCluster.start(directory.resolve(name), options -> options.setNodeCount(1));

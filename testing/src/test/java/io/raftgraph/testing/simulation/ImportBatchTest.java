@@ -3,10 +3,8 @@ package io.raftgraph.testing.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.raftgraph.client.Mutations;
 import io.raftgraph.protocol.v1.RecordImportBatchRequest;
 import io.raftgraph.protocol.v1.RecordImportBatchResponse;
-import io.raftgraph.protocol.v1.VertexId;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -60,9 +58,9 @@ final class ImportBatchTest {
   @Test
   void labelWithEdgesOrANamedBatchAcceptsOnlyNamedBatches() {
     try (BlockingCluster cluster = new BlockingCluster(1, Map.of())) {
-      VertexId vertex = BlockingCluster.findVertex("account", 3);
-      cluster.write(List.of(Mutations.putEdge(vertex, "paid", vertex, "k", -5, Map.of())));
-      assertThat(recordBatch(cluster, "paid", "", 1).getAccepted()).isFalse();
+      RecordImportBatchRequest request =
+          createRequest("paid", "", 1).toBuilder().setLabelHasEdges(true).build();
+      assertThat(cluster.call(request, RecordImportBatchResponse.parser()).getAccepted()).isFalse();
       assertThat(recordBatch(cluster, "paid", "monday", 1).getAccepted()).isTrue();
 
       assertThat(recordBatch(cluster, "sent", "monday", 1).getAccepted()).isTrue();
