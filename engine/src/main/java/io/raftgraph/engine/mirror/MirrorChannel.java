@@ -51,8 +51,8 @@ final class MirrorChannel {
   private boolean needsReceivedVersion;
   private boolean isQueryPending;
 
-  /** No leader of this history has sent the target a higher version. */
-  private long maxSentVersion;
+  /** No earlier leader of this history has sent the target a higher version. */
+  private final long inheritedVersion;
 
   /** See {@link MirrorBatchHeader#foreignVersion}; 0 once the target has acknowledged a batch. */
   private long foreignVersion;
@@ -66,7 +66,7 @@ final class MirrorChannel {
     sent = link.getHead();
     acknowledged = sent;
     unsavedDeletes = new UnsavedDeletes(link);
-    maxSentVersion = inheritedVersion;
+    this.inheritedVersion = inheritedVersion;
     needsReceivedVersion = loop.getTopology().getClusterMap().getReplicaCount() == 1;
   }
 
@@ -104,7 +104,6 @@ final class MirrorChannel {
       Batch batch = new Batch();
       batches.add(batch);
       sent = batch.end;
-      maxSentVersion = Math.max(maxSentVersion, sent.version());
       loop.getCalls()
           .callLeader(targetShard, Mirrors.MIRROR_BATCH, loop.getNowNs() + CALL_TIMEOUT_NS, batch);
     }
@@ -163,6 +162,7 @@ final class MirrorChannel {
   private void finishQuery(long receivedVersion) {
     isQueryPending = false;
     needsReceivedVersion = false;
+    long maxSentVersion = Math.max(inheritedVersion, link.getMaxSentVersion());
     foreignVersion = receivedVersion > maxSentVersion ? receivedVersion : 0;
     sender.scheduleSend(targetShard);
   }
@@ -207,7 +207,7 @@ final class MirrorChannel {
               start.version() == acknowledged.version(),
               foreignVersion)
           .encode(output);
-      link.writeMirrors(start, end, output);
+      link.sendMirrors(start, end, output);
     }
 
     @Override

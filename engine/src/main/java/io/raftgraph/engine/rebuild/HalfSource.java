@@ -161,6 +161,6 @@ final class HalfSource {
     reply.writeVarint(replica.isLeader() ? BookmarkPositions.getAppliedPosition(replica) : 0);
     MirrorLink.OutboxPosition start =
         link.advancePosition(link.getHead(), request.readVarint(), Long.MAX_VALUE);
-    link.writeMirrors(start, link.advancePosition(start, Long.MAX_VALUE, OUTBOX_PAGE_BYTES), reply);
+    link.sendMirrors(start, link.advancePosition(start, Long.MAX_VALUE, OUTBOX_PAGE_BYTES), reply);
   }
 }

@@ -35,6 +35,9 @@ public final class MirrorLink {
    */
   private long firstVersionAfterIdle;
 
+  /** Not replicated. */
+  private long maxSentVersion;
+
   private long receivedVersion;
   private long peerIndex;
 
@@ -96,6 +99,17 @@ public final class MirrorLink {
   /** Writes untrimmed mirrors in the format that {@link Evaluator#acceptMirrors} reads. */
   public void writeMirrors(OutboxPosition start, OutboxPosition end, WireWriter output) {
     output.writeRaw(outbox.array(), getBufferOffset(start), (int) (end.offset - start.offset));
+  }
+
+  /** Like {@link #writeMirrors}, for a message to the peer: a batch, or a page for its rebuild. */
+  public void sendMirrors(OutboxPosition start, OutboxPosition end, WireWriter message) {
+    writeMirrors(start, end, message);
+    maxSentVersion = Math.max(maxSentVersion, end.version);
+  }
+
+  /** Returns the highest version that {@link #sendMirrors} has written on this replica, or 0. */
+  public long getMaxSentVersion() {
+    return maxSentVersion;
   }
 
   /** Returns false for an out half that the peer has saved, or that a rebuild copied from it. */

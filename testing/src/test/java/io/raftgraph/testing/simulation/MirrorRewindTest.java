@@ -9,6 +9,7 @@ import io.raftgraph.graph.store.EdgeDirection;
 import io.raftgraph.protocol.v1.Change;
 import io.raftgraph.protocol.v1.Mutation;
 import io.raftgraph.protocol.v1.VertexId;
+import io.raftgraph.protocol.v1.WriteRequest;
 import io.raftgraph.raft.Entry;
 import io.raftgraph.storage.simulation.SimulatedFileSystem;
 import io.raftgraph.testing.ExpectedFailure;
@@ -77,6 +78,25 @@ class MirrorRewindTest {
       cluster.write(createPuts(1, "new", 2));
 
       assertThat(listInHalfKeys(cluster, 1)).containsExactly("kept0", "new0", "new1");
+    }
+  }
+
+  /** The rebuild copies the outbox, so the target has versions that no channel has sent. */
+  @Test
+  void rebuiltSoleReplicaGetsNoCopiedMirrorAgain() {
+    try (BlockingCluster cluster = new BlockingCluster(1, 1, Map.of())) {
+      int sourceNode = cluster.findLeader(0).orElseThrow();
+      int targetNode = cluster.findLeader(1).orElseThrow();
+      cluster.crashNode(targetNode, Duration.ofDays(1));
+      cluster.send(
+          sourceNode,
+          WriteRequest.newBuilder().addAllMutations(createPuts(1, "pending", 2)).build());
+      cluster.runFor(Duration.ofSeconds(10));
+
+      cluster.forceLeader(sourceNode);
+      cluster.runFor(Duration.ofSeconds(10));
+
+      assertThat(listInHalfKeys(cluster, 1)).containsExactlyInAnyOrder("pending0", "pending1");
     }
   }
 
