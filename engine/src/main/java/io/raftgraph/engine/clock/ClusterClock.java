@@ -216,7 +216,7 @@ public final class ClusterClock {
   }
 
   /** Returns by how much cluster time may be behind the majority's clocks. */
-  long getMaxLagMs() {
+  public long getMaxLagMs() {
     return maxLagMs;
   }
 

@@ -84,7 +84,7 @@ final class PositionFinder {
 
   private void handleFindTime(Replica replica, Caller caller, long timeMs) {
     Timestamps.checkNotInSeconds("from_time_ms", timeMs);
-    if (timeMs > clock.getTimeMs() + MAX_FUTURE_TIME_MS) {
+    if (timeMs > clock.getMaxLagMs() + clock.getTimeMs() + MAX_FUTURE_TIME_MS) {
       throw new RaftGraphException(
           ErrorCode.INVALID_ARGUMENT,
           "from_time_ms is in the future; it counts milliseconds since 1970-01-01T00:00:00Z");

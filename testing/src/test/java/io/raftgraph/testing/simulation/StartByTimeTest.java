@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raftgraph.client.Mutations;
 import io.raftgraph.protocol.v1.Change;
+import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.SubscribeRequest;
 import io.raftgraph.protocol.v1.WriteResponse;
 import io.raftgraph.testing.ExpectedFailure;
@@ -105,6 +106,32 @@ final class StartByTimeTest {
     cluster.runFor(Duration.ofSeconds(80));
 
     assertThat(readLabels(putVertex("after"))).endsWith("after").doesNotContain("before");
+  }
+
+  @Test
+  void nodeWithAnUnconfirmedSlowClockDoesNotTakeThePresentForTheFuture() {
+    cluster.runFor(Duration.ofSeconds(10));
+    cluster.setClockError(1, Duration.ofHours(-1));
+    cluster.crashNode(1, Duration.ofMinutes(2));
+    cluster.isolateNode(1);
+    cluster.runFor(Duration.ofSeconds(123));
+
+    var subscriber =
+        cluster.subscribe(1, SubscribeRequest.newBuilder().setFromTimeMs(cluster.getTrueTimeMs()));
+    cluster.runUntil(() -> subscriber.isClosed);
+
+    assertThat(subscriber.error.getCode()).isIn(ErrorCode.UNAVAILABLE, ErrorCode.NO_QUORUM);
+  }
+
+  @Test
+  void presentIsAcceptedAfterAForwardJumpOfOverAMinute() {
+    cluster.runFor(Duration.ofSeconds(10));
+    setClockErrors(Duration.ofMinutes(-5));
+    cluster.runFor(Duration.ofMinutes(2));
+    setClockErrors(Duration.ZERO);
+    cluster.runFor(Duration.ofSeconds(5));
+
+    assertThat(readLabels(putVertex("held-back"))).containsExactly("held-back");
   }
 
   @Test
