@@ -45,6 +45,12 @@ final class Fence implements Topology.Listener {
   private static final long RETURN_PERIOD_NS = TimeUnit.SECONDS.toNanos(30);
 
   /**
+   * Exceeds the delay of a notice, which makes its sender look younger. Otherwise two nodes that
+   * start together could each take itself for the older one.
+   */
+  private static final long SAME_START_NS = TimeUnit.SECONDS.toNanos(2);
+
+  /**
    * What a node tells a peer that runs another plan.
    *
    * @param runningNs for how long the sender's process has run {@code plan}
@@ -176,7 +182,7 @@ final class Fence implements Topology.Listener {
       return !hasMajorityWithout(notice.plan().getMembersList());
     }
     boolean hasJustReturned =
-        loop.getNowNs() - startNs < Math.min(notice.runningNs(), RETURN_PERIOD_NS);
+        loop.getNowNs() - startNs < Math.min(notice.runningNs() + SAME_START_NS, RETURN_PERIOD_NS);
     return (notice.hasMajority() || hasJustReturned) && !hasMajorityWithout(List.of());
   }
 

@@ -151,6 +151,25 @@ class FenceTest {
   }
 
   @Test
+  void nodesOfTwoIndependentPlansThatStartTogetherDoNotBothServe() {
+    List<Machine> survivors = List.of(cluster.getMachine(3), cluster.getMachine(1));
+    cluster.getMachines().forEach(shard::stopNode);
+    for (Machine survivor : survivors) {
+      shard.startNode(survivor);
+      shard.forceLeader(survivor);
+      shard.stopNode(survivor);
+    }
+
+    // Each notice is then older than the difference between the two starts.
+    survivors.forEach(survivor -> survivor.extraNetworkDelayNs = SECOND_NS / 4);
+    survivors.forEach(survivor -> survivor.downUntilNs = 0);
+    shard.scheduler.runFor(10 * SECOND_NS);
+
+    assertThat(survivors)
+        .anyMatch(survivor -> shard.describeProblems(survivor.nodeId).contains("is fenced"));
+  }
+
+  @Test
   void lostMajorityThatReturnsServesNothingAndKeepsItsLogs() {
     Machine survivor = cluster.getMachine(3);
     long lastIndex = shard.getReplica(cluster.getMachine(1)).getAppliedIndex();
