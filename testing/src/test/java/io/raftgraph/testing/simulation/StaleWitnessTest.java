@@ -3,9 +3,13 @@ package io.raftgraph.testing.simulation;
 import static io.raftgraph.testing.simulation.Scheduler.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.raftgraph.client.Mutations;
+import io.raftgraph.protocol.v1.VertexId;
+import io.raftgraph.protocol.v1.WriteResponse;
 import io.raftgraph.raft.Configuration;
 import io.raftgraph.storage.simulation.SimulatedFileSystem;
 import io.raftgraph.testing.ExpectedFailure;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -44,6 +48,36 @@ class StaleWitnessTest {
       assertThat(shard.getReplica(lagging).getRaft().leaderId()).isEqualTo(Configuration.NO_NODE);
     }
     shard.healAndCheck();
+  }
+
+  @Test
+  @ExpectedFailure("a leader that was suspended with its clocks repairs an emptied majority")
+  void suspendedLeaderDoesNotContinueWithoutTheWritesOfAnEmptiedMajority() {
+    try (BlockingCluster cluster = new BlockingCluster(1, Map.of())) {
+      VertexId vertex = BlockingCluster.findVertex("account", 0);
+      cluster.write(List.of(Mutations.putVertex(vertex, Map.of("risk", 1))));
+      cluster.runFor(Duration.ofSeconds(5));
+      Machine leader = cluster.cluster.getMachine(cluster.findLeader(0).orElseThrow());
+      List<Machine> followers = cluster.cluster.getOtherMachines(leader);
+      Duration suspension = Duration.ofSeconds(30);
+      // No message with the later term waits in its socket.
+      cluster.isolateNode(leader.nodeId);
+      cluster.pauseNode(leader.nodeId, suspension);
+      leader.process.advanceClock(-suspension.toNanos());
+      leader.wallClockOffsetMs -= suspension.toMillis();
+      cluster.runFor(Duration.ofSeconds(10));
+      cluster.call(
+          followers.getFirst().nodeId,
+          Mutations.createRequest(Mutations.putVertex(vertex, Map.of("risk", 2))),
+          WriteResponse.parser());
+
+      followers.forEach(follower -> ScriptedShard.wipeNode(cluster.cluster, follower));
+      cluster.runFor(Duration.ofSeconds(10));
+      cluster.healNetwork();
+      cluster.runFor(Duration.ofSeconds(40));
+
+      assertThat(cluster.findLeader(0)).isEmpty();
+    }
   }
 
   @Test
