@@ -18,11 +18,11 @@ import java.util.List;
  * @param operationMask has the bit of each selected {@code Change.Operation} number
  * @param labels empty to select all labels
  */
-record ChangeFilter(int operationMask, List<Slice> labels) {
-  static final ChangeFilter ALL = new ChangeFilter(-1, List.of());
+public record ChangeFilter(int operationMask, List<Slice> labels) {
+  public static final ChangeFilter ALL = new ChangeFilter(-1, List.of());
   private static final int MAX_LABEL_COUNT = 64;
 
-  static ChangeFilter fromRequest(SubscribeRequest request) {
+  public static ChangeFilter fromRequest(SubscribeRequest request) {
     int operationMask = request.getOperationsCount() == 0 ? ALL.operationMask : 0;
     for (Change.Operation operation : request.getOperationsList()) {
       if (operation == Change.Operation.UNRECOGNIZED
@@ -47,12 +47,12 @@ record ChangeFilter(int operationMask, List<Slice> labels) {
     return new ChangeFilter(operationMask, labels);
   }
 
-  boolean matches(int operationNumber, Slice label) {
+  public boolean matches(int operationNumber, Slice label) {
     return matchesOperation(operationNumber) && (labels.isEmpty() || labels.contains(label));
   }
 
   /** Tests the current change of {@code entry}, and reads its label only if needed. */
-  boolean matches(EntryReader entry) {
+  public boolean matches(EntryReader entry) {
     return labels.isEmpty()
         ? matchesOperation(entry.operationNumber())
         : matches(entry.operationNumber(), entry.label());
@@ -62,12 +62,12 @@ record ChangeFilter(int operationMask, List<Slice> labels) {
     return (operationMask & (1 << operationNumber)) != 0;
   }
 
-  void writeTo(WireWriter output) {
+  public void writeTo(WireWriter output) {
     output.writeInt(operationMask).writeVarint(labels.size());
     labels.forEach(label -> label.writeDelimited(output));
   }
 
-  static ChangeFilter readFrom(WireReader input) {
+  public static ChangeFilter readFrom(WireReader input) {
     int operationMask = input.readInt();
     Slice[] labels = new Slice[input.readVarint32()];
     Arrays.setAll(labels, _ -> Slice.of(input.readBytes()));

@@ -5,23 +5,23 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Waits for a number of concurrent steps, then reports success or the first error. */
-final class CompletionCounter {
+public final class CompletionCounter {
   private final Runnable onSuccess;
   private final Consumer<ErrorDetail> onFailure;
   private int remainingCount;
   private @Nullable ErrorDetail firstError;
 
-  CompletionCounter(int stepCount, Runnable onSuccess, Consumer<ErrorDetail> onFailure) {
+  public CompletionCounter(int stepCount, Runnable onSuccess, Consumer<ErrorDetail> onFailure) {
     this.remainingCount = stepCount;
     this.onSuccess = onSuccess;
     this.onFailure = onFailure;
   }
 
-  void succeed() {
+  public void succeed() {
     finishStep();
   }
 
-  void fail(ErrorDetail error) {
+  public void fail(ErrorDetail error) {
     if (firstError == null) {
       firstError = error;
     }

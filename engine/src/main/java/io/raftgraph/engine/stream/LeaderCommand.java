@@ -15,7 +15,7 @@ import io.raftgraph.protocol.wire.WireWriter;
  * that it saw or wrote has committed. A retry may run it again, so it must be idempotent.
  */
 @FunctionalInterface
-interface LeaderCommand {
+public interface LeaderCommand {
   /** Runs the command. A {@link RaftGraphException} is sent to the caller. */
   void execute(Replica replica, WireReader request, WireWriter reply);
 

@@ -16,18 +16,18 @@ import io.raftgraph.protocol.wire.WireWriter;
  * @param rowCount the number of rows up to the position, which orders the cursors of one snapshot
  * @param rowPosition the argument for a {@link RowCursor}
  */
-record SnapshotCursor(long pinId, long rowCount, ByteString rowPosition) {
-  boolean isAtStart() {
+public record SnapshotCursor(long pinId, long rowCount, ByteString rowPosition) {
+  public boolean isAtStart() {
     return rowCount == 0;
   }
 
-  ResumeToken applyTo(ResumeToken token) {
+  public ResumeToken applyTo(ResumeToken token) {
     WireWriter output = new WireWriter().writeLong(pinId).writeVarint(rowCount);
     return token.withSnapshotCursor(
         ByteString.copyFrom(output.array(), 0, output.size()).concat(rowPosition));
   }
 
-  static SnapshotCursor decode(ResumeToken token) {
+  public static SnapshotCursor decode(ResumeToken token) {
     ByteString encoded = requireNonNull(token.snapshotCursor());
     WireReader input = new WireReader(encoded.toByteArray());
     try {
@@ -38,7 +38,7 @@ record SnapshotCursor(long pinId, long rowCount, ByteString rowPosition) {
     }
   }
 
-  static RaftGraphException createInvalidError() {
+  public static RaftGraphException createInvalidError() {
     return new RaftGraphException(
         ErrorCode.TOKEN_INVALID,
         "token has an invalid snapshot position; pass a token exactly as the stream delivered it");

@@ -11,12 +11,12 @@ import io.raftgraph.protocol.v1.SubscribeRequest;
 import java.util.regex.Pattern;
 
 /** The checks of stream and group requests, and the errors that several classes report. */
-final class StreamErrors {
+public final class StreamErrors {
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9._:@-]{1,128}");
 
   private StreamErrors() {}
 
-  static void checkName(String field, String name) {
+  public static void checkName(String field, String name) {
     if (!NAME.matcher(name).matches()) {
       throw new RaftGraphException(
           ErrorCode.INVALID_ARGUMENT,
@@ -25,7 +25,7 @@ final class StreamErrors {
   }
 
   /** Returns how many of {@code from}, {@code from_time_ms} and {@code token} are set. */
-  static int countStartFields(SubscribeRequest request) {
+  public static int countStartFields(SubscribeRequest request) {
     if (request.getFrom() == SubscribeRequest.From.UNRECOGNIZED) {
       throw new RaftGraphException(
           ErrorCode.INVALID_ARGUMENT, "from must be earliest, latest or snapshot");
@@ -35,7 +35,7 @@ final class StreamErrors {
         + (request.getToken().isEmpty() ? 0 : 1);
   }
 
-  static void checkHistory(Replica replica, ResumeToken token) {
+  public static void checkHistory(Replica replica, ResumeToken token) {
     if (token.historyId() != replica.getHistoryId()) {
       throw new RaftGraphException(
           ErrorCode.TOKEN_HISTORY_MISMATCH,
@@ -44,7 +44,7 @@ final class StreamErrors {
   }
 
   /** Decodes {@code encodedToken}, which must belong to {@code shard}. */
-  static ResumeToken decodeToken(int shard, String encodedToken) {
+  public static ResumeToken decodeToken(int shard, String encodedToken) {
     ResumeToken token = ResumeToken.decode(encodedToken);
     if (token.shard() != shard) {
       throw new RaftGraphException(
@@ -61,7 +61,7 @@ final class StreamErrors {
     return token;
   }
 
-  static ErrorDetail createDivergedError(int shard) {
+  public static ErrorDetail createDivergedError(int shard) {
     return Errors.createDetail(
         ErrorCode.TOKEN_HISTORY_MISMATCH,
         "token names a position that the log of shard "
@@ -70,7 +70,7 @@ final class StreamErrors {
   }
 
   /** Creates {@code TOKEN_EXPIRED}. {@code subject} names what is no longer retained. */
-  static ErrorDetail createExpiredError(String subject, ResumeToken earliest) {
+  public static ErrorDetail createExpiredError(String subject, ResumeToken earliest) {
     return Errors.createDetail(
             ErrorCode.TOKEN_EXPIRED,
             "shard "
@@ -83,7 +83,7 @@ final class StreamErrors {
         .build();
   }
 
-  static ErrorDetail createUnavailableError(int shard, String reason) {
+  public static ErrorDetail createUnavailableError(int shard, String reason) {
     return Errors.createDetail(
         ErrorCode.UNAVAILABLE,
         "no reachable replica of shard " + shard + " " + reason + "; retry on another node");
@@ -93,11 +93,11 @@ final class StreamErrors {
    * Reports {@code cause} in {@code status}. The error ends the stream if no other replica serves
    * it.
    */
-  static ErrorDetail recordScanFailure(EngineLoop loop, int shard, Exception cause) {
+  public static ErrorDetail recordScanFailure(EngineLoop loop, int shard, Exception cause) {
     return loop.getNode().getFailures().recordFailure("a stream of shard " + shard, cause);
   }
 
-  static ErrorDetail createFencedError(int shard, long epoch) {
+  public static ErrorDetail createFencedError(int shard, long epoch) {
     return Errors.createDetail(
         ErrorCode.FENCED,
         "epoch "

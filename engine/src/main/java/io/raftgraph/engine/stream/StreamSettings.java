@@ -6,43 +6,43 @@ import java.util.List;
 
 /** The node settings of streams and consumer groups. */
 public final class StreamSettings {
-  static final Setting<Duration> LINGER =
+  public static final Setting<Duration> LINGER =
       Setting.ofDuration(
           "stream.linger",
           "10ms",
           "The interval between the batches of a busy stream, at most 150ms. An idle stream sends at once.");
-  static final Setting<Boolean> ADAPTIVE_LINGER =
+  public static final Setting<Boolean> ADAPTIVE_LINGER =
       Setting.ofBoolean(
           "stream.linger.adaptive",
           true,
           "Whether a busy event loop lingers up to 10 times as long, and a lightly loaded one a tenth as long.");
-  static final Setting<Long> BATCH_SIZE =
+  public static final Setting<Long> BATCH_SIZE =
       Setting.ofSize(
           "stream.batch.size",
           "32KiB",
           "The size at which a batch is complete, at most 1MiB. A stalled subscription holds one batch.");
-  static final Setting<Long> CACHE_SIZE =
+  public static final Setting<Long> CACHE_SIZE =
       Setting.ofSize(
           "stream.cache.size",
           "96MiB",
           "The heap that a node uses for the recent log entries of shards that have subscriptions.");
-  static final Setting<Long> HISTORY_RATE =
+  public static final Setting<Long> HISTORY_RATE =
       Setting.ofSize(
           "stream.history.rate",
           "128MiB",
           "The bytes per second that all streams of a node may read from segments and snapshots.");
-  static final Setting<Long> CATCH_UP_RATE =
+  public static final Setting<Long> CATCH_UP_RATE =
       Setting.ofSize(
           "stream.catch_up.rate",
           "256MiB",
           "The most bytes per second that one event loop sends to subscriptions that are starting or behind, beyond the rate of new changes. It starts at an eighth of this.");
 
-  static final Setting<Integer> MAX_SUBSCRIPTIONS =
+  public static final Setting<Integer> MAX_SUBSCRIPTIONS =
       Setting.ofCount(
           "stream.subscriptions.max",
           20_000,
           "The number of open subscriptions above which a node answers OVERLOADED.");
-  static final Setting<Duration> MAX_LAG =
+  public static final Setting<Duration> MAX_LAG =
       Setting.ofDuration(
           "stream.lag.max", "2s", "The lag above which a replica stops serving streams.");
   public static final Setting<Duration> SNAPSHOT_LEASE =
@@ -55,13 +55,13 @@ public final class StreamSettings {
           "stream.snapshot.time.max",
           "6h",
           "The time after which a snapshot that its reader has not released ends, and no longer holds the log.");
-  static final Setting<Duration> SESSION_TIMEOUT =
+  public static final Setting<Duration> SESSION_TIMEOUT =
       Setting.ofDuration(
           "stream.group.session.timeout",
           "10s",
           "The silence after which a member of a consumer group loses its shards.");
 
-  static final Setting<Duration> PROCESSING_TIMEOUT =
+  public static final Setting<Duration> PROCESSING_TIMEOUT =
       Setting.ofDuration(
           "stream.group.processing.timeout",
           "1m",

@@ -1,9 +1,7 @@
 /**
- * Change streams and consumer groups.
- *
- * <p>A {@link io.raftgraph.engine.stream.Subscription} lives on the loop of its client's connection
- * and holds only a position. It pulls one batch at a time from any current replica, which keeps no
- * state for it between two fetches.
+ * What the parts of change streams share: settings, call types, errors and filters. The subpackages
+ * depend on each other in this order: {@code subscription}, {@code group}, {@code fetch}, {@code
+ * position}, {@code snapshot}.
  */
 @NullMarked
 package io.raftgraph.engine.stream;

@@ -1,7 +1,7 @@
 package io.raftgraph.server.stream;
 
 import io.grpc.ServerCall;
-import io.raftgraph.engine.stream.SubscriptionSet;
+import io.raftgraph.engine.stream.subscription.SubscriptionSet;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.SubscribeManyRequest;

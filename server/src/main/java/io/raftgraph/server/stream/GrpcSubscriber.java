@@ -1,8 +1,8 @@
 package io.raftgraph.server.stream;
 
 import io.grpc.ServerCall;
-import io.raftgraph.engine.stream.StreamService;
-import io.raftgraph.engine.stream.Subscription;
+import io.raftgraph.engine.stream.subscription.StreamService;
+import io.raftgraph.engine.stream.subscription.Subscription;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.RaftGraphException;

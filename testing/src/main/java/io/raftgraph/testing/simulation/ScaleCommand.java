@@ -6,7 +6,7 @@ import com.google.common.collect.Multiset;
 import io.raftgraph.client.Elements;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.shard.Replica;
-import io.raftgraph.engine.stream.StreamSubscriber;
+import io.raftgraph.engine.stream.subscription.StreamSubscriber;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.ShardRouting;
 import io.raftgraph.protocol.v1.ErrorDetail;

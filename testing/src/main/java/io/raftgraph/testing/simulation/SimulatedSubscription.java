@@ -3,8 +3,8 @@ package io.raftgraph.testing.simulation;
 import static java.util.Objects.requireNonNull;
 
 import io.raftgraph.engine.runtime.EngineLoop;
-import io.raftgraph.engine.stream.StreamSubscriber;
-import io.raftgraph.engine.stream.Subscription;
+import io.raftgraph.engine.stream.subscription.StreamSubscriber;
+import io.raftgraph.engine.stream.subscription.Subscription;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.StreamBatch;

@@ -3,8 +3,8 @@ package io.raftgraph.testing.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raftgraph.engine.runtime.EngineLoop;
-import io.raftgraph.engine.stream.StreamSubscriber;
-import io.raftgraph.engine.stream.Subscription;
+import io.raftgraph.engine.stream.subscription.StreamSubscriber;
+import io.raftgraph.engine.stream.subscription.Subscription;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.ResumeToken;
 import io.raftgraph.protocol.v1.Change;

@@ -419,7 +419,8 @@ class StreamFailureTest {
       Object fetchService =
           ((List<?>) listeners.get(replicas))
               .stream()
-                  .filter(Class.forName("io.raftgraph.engine.stream.FetchService")::isInstance)
+                  .filter(
+                      Class.forName("io.raftgraph.engine.stream.fetch.FetchService")::isInstance)
                   .findAny()
                   .orElseThrow();
       Entry entry =

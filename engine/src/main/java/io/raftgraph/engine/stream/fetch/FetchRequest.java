@@ -1,0 +1,86 @@
+package io.raftgraph.engine.stream.fetch;
+
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.ShardCall;
+import io.raftgraph.engine.runtime.Topology;
+import io.raftgraph.engine.stream.StreamCalls;
+import io.raftgraph.protocol.ResumeToken;
+import io.raftgraph.protocol.v1.ErrorDetail;
+import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.protocol.wire.WireWriter;
+import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
+
+/**
+ * Asks a replica for the changes or snapshot rows after {@code position}.
+ *
+ * @param nextIndex the first entry to read: that of {@code position}, or the one after it
+ * @param waitNs how long the replica may wait for a change before it replies with none
+ * @param acceptsLargeReply if false, another node may answer {@link FetchReply.Progress#TOO_LARGE}
+ */
+public record FetchRequest(
+    ResumeToken position,
+    long nextIndex,
+    long waitNs,
+    FetchOptions options,
+    boolean acceptsLargeReply) {
+  public FetchRequest(ResumeToken position, long nextIndex, long waitNs, FetchOptions options) {
+    this(position, nextIndex, waitNs, options, true);
+  }
+
+  public FetchRequest refuseLargeReply() {
+    return new FetchRequest(position, nextIndex, waitNs, options, false);
+  }
+
+  void writeTo(WireWriter output) {
+    position.writeTo(output);
+    options.writeTo(output.writeVarint(nextIndex).writeVarint(waitNs));
+    output.writeBoolean(acceptsLargeReply);
+  }
+
+  static FetchRequest readFrom(WireReader input) {
+    return new FetchRequest(
+        ResumeToken.readFrom(input),
+        input.readVarint(),
+        input.readVarint(),
+        FetchOptions.readFrom(input),
+        input.readBoolean());
+  }
+
+  /** Sends this request to the local replica or, if that cannot serve it, to the others in turn. */
+  public void send(EngineLoop loop, Consumer<FetchReply> onReply, Consumer<ErrorDetail> onFailure) {
+    sendToNodeFirst(loop, Topology.NO_NODE, (reply, _) -> onReply.accept(reply), onFailure);
+  }
+
+  /** Passes the node of the last attempt to {@code onReply}. */
+  public void sendToNodeFirst(
+      EngineLoop loop,
+      int firstNode,
+      ObjIntConsumer<FetchReply> onReply,
+      Consumer<ErrorDetail> onFailure) {
+    ShardCall call =
+        new ShardCall() {
+          @Override
+          protected void writeRequest(WireWriter output) {
+            writeTo(output);
+          }
+
+          @Override
+          protected void onReply(WireReader reply) {
+            onReply.accept(FetchReply.readFrom(reply), getNodeId());
+          }
+
+          @Override
+          protected void onFailure(ErrorDetail error) {
+            onFailure.accept(error);
+          }
+        };
+    loop.getCalls()
+        .callNodeThenAnyReplica(
+            firstNode,
+            position.shard(),
+            StreamCalls.FETCH,
+            loop.getNowNs() + StreamCalls.TIMEOUT_NS,
+            call);
+  }
+}
