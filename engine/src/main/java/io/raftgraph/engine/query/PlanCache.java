@@ -2,6 +2,9 @@ package io.raftgraph.engine.query;
 
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.WireFormat;
+import io.raftgraph.engine.query.execution.QueryExecution;
+import io.raftgraph.engine.query.execution.QueryPlan;
+import io.raftgraph.engine.query.execution.QueryResources;
 import io.raftgraph.engine.runtime.Endpoints;
 import io.raftgraph.engine.runtime.RequestContext;
 import io.raftgraph.graph.store.Slice;
@@ -73,7 +76,7 @@ final class PlanCache<T extends MessageLite> implements Endpoints.EncodedHandler
    */
   static <T extends MessageLite> void register(
       QueryResources resources, Class<T> requestType, Function<T, QueryPlan> planner) {
-    Queries.registerGuardedEndpoint(
+    GuardedEndpoints.register(
         resources.loop, requestType, new PlanCache<>(resources, requestType, planner));
   }
 

@@ -1,5 +1,10 @@
 package io.raftgraph.engine.query;
 
+import io.raftgraph.engine.query.buffer.SliceTable;
+import io.raftgraph.engine.query.execution.QueryExecution;
+import io.raftgraph.engine.query.operator.VertexLookup;
+import io.raftgraph.engine.query.request.QueryValidator;
+import io.raftgraph.engine.query.scatter.Scatter;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.traversal.GetEdgeOperator;
 import io.raftgraph.graph.traversal.GetVertexOperator;

@@ -2,7 +2,7 @@ package io.raftgraph.engine.write;
 
 import io.micrometer.core.instrument.Counter;
 import io.raftgraph.engine.clock.ClusterClock;
-import io.raftgraph.engine.query.FilterValidator;
+import io.raftgraph.engine.query.request.FilterValidator;
 import io.raftgraph.engine.retention.ClusterCapacity;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.RequestContext;

@@ -1,0 +1,227 @@
+package io.raftgraph.engine.query.traversal;
+
+import static java.util.Objects.requireNonNull;
+
+import io.raftgraph.engine.query.buffer.SliceTable;
+import io.raftgraph.engine.query.execution.QueryExecution;
+import io.raftgraph.engine.query.execution.QueryPlan;
+import io.raftgraph.engine.query.operator.Expansion;
+import io.raftgraph.engine.query.operator.FilteredExpansion;
+import io.raftgraph.engine.query.operator.VertexLookup;
+import io.raftgraph.engine.query.request.ReadOptions;
+import io.raftgraph.engine.query.request.ResultShapes;
+import io.raftgraph.engine.query.request.Steps;
+import io.raftgraph.engine.query.request.TraversalValidator;
+import io.raftgraph.engine.query.result.ResultSelection;
+import io.raftgraph.graph.store.Slice;
+import io.raftgraph.graph.traversal.Aggregator;
+import io.raftgraph.graph.traversal.ExpandOutput;
+import io.raftgraph.graph.traversal.Projection;
+import io.raftgraph.graph.traversal.TimeWindow;
+import io.raftgraph.protocol.v1.AggregateRequest;
+import io.raftgraph.protocol.v1.Step;
+import io.raftgraph.protocol.v1.TraverseRequest;
+import io.raftgraph.protocol.v1.TraverseRequest.Result;
+import io.raftgraph.protocol.v1.VertexId;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The operators of a validated {@link TraverseRequest}. They do not depend on its start vertices.
+ * Owned by one loop.
+ */
+public final class TraversalPlan implements QueryPlan {
+  private static final ExpandOutput NEIGHBORS = new ExpandOutput.Neighbors();
+  private static final ExpandOutput TIMESTAMPS = new ExpandOutput.Timestamps();
+
+  /** Its start vertices and its windows may be those of an earlier request. */
+  final TraverseRequest request;
+
+  final boolean hasHopRange;
+  final @Nullable ResultSelection selection;
+
+  /** Reads the properties of the returned vertices. */
+  final @Nullable VertexLookup vertexLookup;
+
+  private final ReadOptions options;
+  private final boolean tracksPaths;
+
+  /** By step: what replaces the windows of {@link #request}. May be empty. */
+  private final List<TimeWindow> windows;
+
+  // Created on first use, and shared with the copies of this plan.
+  private final @Nullable Expansion[] expansions;
+
+  /** Null unless {@link ShardAggregation} supports the request. */
+  private final @Nullable Expansion aggregatingExpansion;
+
+  private final byte[] aggregatorParameters;
+
+  /** Throws INVALID_ARGUMENT or LIMIT_EXCEEDED unless {@code request} is valid. */
+  public TraversalPlan(TraverseRequest request) {
+    this.options = ReadOptions.from(request);
+    TraversalValidator.validate(request);
+    this.request = request;
+    this.expansions = new Expansion[request.getStepsCount()];
+    boolean foundHopRange = false;
+    boolean foundTimeOrder = false;
+    for (int index = 0; index < expansions.length; index++) {
+      foundHopRange |= request.getSteps(index).hasMaxHops();
+      foundTimeOrder |= Steps.hasTimeOrder(request.getSteps(index));
+    }
+    this.hasHopRange = foundHopRange;
+    this.tracksPaths = foundHopRange || foundTimeOrder || request.getAggregates().getGroupByStart();
+    this.selection =
+        ResultShapes.hasSelection(request) ? new ResultSelection(request, hasHopRange) : null;
+    this.vertexLookup =
+        VertexLookup.forProjection(
+            request.getIncludeVertexProperties(), request.getVertexPropertiesList());
+    this.windows = List.of();
+    this.aggregatingExpansion = createAggregatingExpansion();
+    this.aggregatorParameters = Aggregator.encodeParameters(request.getAggregates());
+  }
+
+  private TraversalPlan(TraversalPlan original, List<TimeWindow> windows) {
+    this.options = original.options;
+    this.request = original.request;
+    this.expansions = original.expansions;
+    this.hasHopRange = original.hasHopRange;
+    this.tracksPaths = original.tracksPaths;
+    this.selection = original.selection;
+    this.vertexLookup = original.vertexLookup;
+    this.windows = windows;
+    this.aggregatingExpansion = original.aggregatingExpansion;
+    this.aggregatorParameters = original.aggregatorParameters;
+  }
+
+  @Override
+  public QueryPlan withWindows(List<TimeWindow> newWindows) {
+    return new TraversalPlan(this, newWindows);
+  }
+
+  @Override
+  public ReadOptions getOptions() {
+    return options;
+  }
+
+  @Override
+  public List<VertexId> getStartVertices() {
+    return request.getStartList();
+  }
+
+  @Override
+  public boolean isReusable() {
+    return request.getPageSize() == 0;
+  }
+
+  @Override
+  public void start(QueryExecution execution, List<Slice> startIds) {
+    SliceTable startVertices = execution.getBudget().createTable(startIds.size());
+    for (int index = 0; index < startIds.size(); index++) {
+      int startIndex = startVertices.intern(startIds.get(index));
+      startVertices.setValue(startIndex, 1L << startIndex);
+    }
+    if (tracksPaths) {
+      new PathTracker(execution, this, startVertices).expandStart();
+    } else {
+      new Traversal(execution, this, startVertices).expandStart();
+    }
+  }
+
+  int getStepCount() {
+    return expansions.length;
+  }
+
+  boolean returnsVertices() {
+    return request.getResult() == Result.VERTICES || request.getResult() == Result.COMMON_VERTICES;
+  }
+
+  boolean returnsPaths() {
+    return request.getResult() == Result.PATHS || request.getResult() == Result.SIMPLE_PATHS;
+  }
+
+  /** Returns whether a path matters even if a shorter one has the same end. */
+  boolean needsAllLengths() {
+    return returnsPaths() || request.getAggregates().getGroupByHops();
+  }
+
+  boolean canAggregateOnShards() {
+    return aggregatingExpansion != null;
+  }
+
+  /** Returns the expansion of a step's first hop. */
+  Expansion getExpansion(int stepIndex) {
+    Expansion expansion = expansions[stepIndex];
+    if (expansion == null) {
+      expansion = createExpansion(stepIndex, selectOutput(stepIndex), stepIndex == 0);
+      expansions[stepIndex] = expansion;
+    }
+    return applyWindow(expansion, stepIndex);
+  }
+
+  /** Returns the expansion of a step's later hops. */
+  Expansion getRepeatedExpansion(int stepIndex) {
+    return stepIndex == 0
+        ? applyWindow(createExpansion(0, selectOutput(0), false), 0)
+        : getExpansion(stepIndex);
+  }
+
+  /** Returns the last step for {@link ShardAggregation}. Requires {@link #canAggregateOnShards}. */
+  Expansion getAggregatingExpansion() {
+    return applyWindow(requireNonNull(aggregatingExpansion), expansions.length - 1);
+  }
+
+  byte[] getAggregatorParameters() {
+
+    return aggregatorParameters;
+  }
+
+  ExpandOutput selectOutput(int stepIndex) {
+    Result result = request.getResult();
+    boolean isLastStep = stepIndex == expansions.length - 1;
+    if (returnsPaths() || (result == Result.EDGES && isLastStep)) {
+      return new ExpandOutput.Edges(Projection.selectNamedOrAll(request.getEdgePropertiesList()));
+    }
+    if (result == Result.AGGREGATES && isLastStep) {
+      return new ExpandOutput.Edges(Aggregation.getEdgePropertyNames(request.getAggregates()));
+    }
+    return Steps.hasTimeOrder(request.getSteps(stepIndex)) ? TIMESTAMPS : NEIGHBORS;
+  }
+
+  private Expansion applyWindow(Expansion expansion, int stepIndex) {
+    return windows.isEmpty() ? expansion : expansion.withWindow(windows.get(stepIndex));
+  }
+
+  private @Nullable Expansion createAggregatingExpansion() {
+    AggregateRequest aggregates = request.getAggregates();
+    if (request.getResult() != Result.AGGREGATES
+        || FilteredExpansion.isNeeded(request.getSteps(expansions.length - 1))
+        || !ShardAggregation.supports(aggregates)) {
+      return null;
+    }
+    ExpandOutput output =
+        new ExpandOutput.PartialAggregates(
+            aggregates, aggregates.getGroupByNeighbor() || request.getExcludeStart());
+    return createExpansion(expansions.length - 1, output, expansions.length == 1);
+  }
+
+  private Expansion createExpansion(int stepIndex, ExpandOutput output, boolean expandsStart) {
+    Step step = request.getSteps(stepIndex);
+    Expansion.Input laterInput =
+        tracksPaths ? Expansion.Input.RANKED_VERTICES : Expansion.Input.VERTICES;
+    boolean readsResultProperties =
+        stepIndex == expansions.length - 1
+            && vertexLookup != null
+            && !tracksPaths
+            && request.getResult() == Result.VERTICES;
+    return new Expansion(
+        step,
+        Steps.getLimit(step),
+        null,
+        output,
+        expandsStart ? Expansion.Input.START : laterInput,
+        readsResultProperties
+            ? Projection.selectNamedOrAll(request.getVertexPropertiesList())
+            : List.of());
+  }
+}
