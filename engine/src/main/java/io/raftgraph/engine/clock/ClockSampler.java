@@ -1,9 +1,9 @@
 package io.raftgraph.engine.clock;
 
 import io.raftgraph.engine.runtime.EngineLoop;
-import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.Platform;
 import io.raftgraph.engine.runtime.Topology;
+import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.protocol.v1.NodeInfo;
 import io.raftgraph.protocol.wire.WireReader;
 import java.util.concurrent.Executors;
@@ -13,15 +13,6 @@ import org.slf4j.LoggerFactory;
 
 /** Samples the clocks of all peers for a {@link ClusterClock}, and stores its times. */
 final class ClockSampler {
-  /** Holds the sender's monotonic time. */
-  private static final MessageType TIME_REQUEST = MessageType.createUnprobed(78);
-
-  /**
-   * Holds the request's time, wall time, whether cluster time is established, cluster time, expiry
-   * time, the limit of deletion time, retry time and uptime.
-   */
-  private static final MessageType TIME_REPLY = MessageType.createUnprobed(79);
-
   private static final Logger LOG = LoggerFactory.getLogger(ClockSampler.class);
   private static final long SAMPLE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
   private static final long FIRST_SAMPLE_RETRY_NS = SAMPLE_INTERVAL_NS / 20;
@@ -45,8 +36,10 @@ final class ClockSampler {
 
   void start() {
     loop.getMessenger()
-        .register(TIME_REQUEST, (sender, _, _, body) -> sendReply(sender, body.readLong()));
-    loop.getMessenger().register(TIME_REPLY, (sender, _, _, body) -> handleReply(sender, body));
+        .register(
+            MessageType.TIME_REQUEST, (sender, _, _, body) -> sendReply(sender, body.readLong()));
+    loop.getMessenger()
+        .register(MessageType.TIME_REPLY, (sender, _, _, body) -> handleReply(sender, body));
     loop.getTopology()
         .addListener(
             new Topology.Listener() {
@@ -86,12 +79,14 @@ final class ClockSampler {
   }
 
   private void sendRequest(int nodeId) {
-    loop.getMessenger().sendToLoop(nodeId, 0, TIME_REQUEST).writeLong(clock.getMonotonicTimeMs());
+    loop.getMessenger()
+        .sendToLoop(nodeId, 0, MessageType.TIME_REQUEST)
+        .writeLong(clock.getMonotonicTimeMs());
   }
 
   private void sendReply(int nodeId, long requestTimeMs) {
     loop.getMessenger()
-        .sendToLoop(nodeId, 0, TIME_REPLY)
+        .sendToLoop(nodeId, 0, MessageType.TIME_REPLY)
         .writeLong(requestTimeMs)
         .writeLong(loop.getNode().getPlatform().getWallTimeMs())
         .writeBoolean(clock.isEstablished())

@@ -1,5 +1,6 @@
 package io.raftgraph.engine.clock;
 
+import io.raftgraph.engine.wire.SystemKeys;
 import io.raftgraph.graph.state.Evaluator;
 import io.raftgraph.graph.state.ShardState;
 import io.raftgraph.graph.state.SystemValue;
@@ -15,7 +16,6 @@ import org.jspecify.annotations.Nullable;
  * within such a period moves back.
  */
 public final class HeldBackTimes {
-  private static final String KEY = "clock/held-back-times";
   private static final int MAX_PERIOD_COUNT = 16;
   private static final long NO_END = Long.MAX_VALUE;
 
@@ -59,7 +59,7 @@ public final class HeldBackTimes {
     if (Math.max(clock.getWallClockErrorMs(), clock.getMaxLagMs()) > ClusterClock.TOLERANCE_MS) {
       startTimeMs = Math.min(timeMs, clock.getTimeMs() - MAX_DETECTION_DELAY_MS);
     }
-    for (Period period : decodePeriods(state.getSystemValue(KEY))) {
+    for (Period period : decodePeriods(state.getSystemValue(SystemKeys.HELD_BACK_TIMES))) {
       if (period.startMs < timeMs && timeMs <= period.endMs) {
         startTimeMs = Math.min(startTimeMs, Math.max(period.startMs, timeMs - period.maxLagMs));
       }
@@ -76,7 +76,7 @@ public final class HeldBackTimes {
       extendPeriod(evaluator, nowMs - MAX_DETECTION_DELAY_MS, maxLagMs);
       return;
     }
-    List<Period> periods = decodePeriods(evaluator.getSystemValue(KEY));
+    List<Period> periods = decodePeriods(evaluator.getSystemValue(SystemKeys.HELD_BACK_TIMES));
     List<Period> endedPeriods = periods.stream().map(period -> period.limitEnd(nowMs)).toList();
     if (!endedPeriods.equals(periods)) {
       logPeriods(evaluator, endedPeriods);
@@ -101,7 +101,7 @@ public final class HeldBackTimes {
   private static void extendPeriod(Evaluator evaluator, long startMs, long maxLagMs) {
     // A new entry may itself log a period, which this one must include.
     evaluator.openEntry();
-    List<Period> periods = decodePeriods(evaluator.getSystemValue(KEY));
+    List<Period> periods = decodePeriods(evaluator.getSystemValue(SystemKeys.HELD_BACK_TIMES));
     // The headroom keeps the noise of the clock samples out of the log.
     Period period = new Period(startMs, NO_END, maxLagMs + ClusterClock.TOLERANCE_MS);
     if (isRunning(periods)) {
@@ -138,6 +138,6 @@ public final class HeldBackTimes {
     for (Period period : periods) {
       output.writeLong(period.startMs).writeLong(period.endMs).writeLong(period.maxLagMs);
     }
-    evaluator.setSystemValue(KEY, output.toByteArray());
+    evaluator.setSystemValue(SystemKeys.HELD_BACK_TIMES, output.toByteArray());
   }
 }

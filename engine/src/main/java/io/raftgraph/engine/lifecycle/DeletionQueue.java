@@ -7,6 +7,7 @@ import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Waiter;
+import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.graph.state.Deletion;
 import io.raftgraph.graph.state.ShardState;
 import io.raftgraph.graph.state.SystemValue;
@@ -143,7 +144,7 @@ final class DeletionQueue implements SystemValueListener {
     loop.getCalls()
         .callLeader(
             shard,
-            Deletions.DELETE_BATCH,
+            MessageType.DELETE_EDGE_BATCH,
             loop.getNowNs() + Deletions.STEP_TIMEOUT_NS,
             ShardCall.of(
                 _ -> {},

@@ -8,6 +8,7 @@ import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Waiter;
+import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.graph.state.Deletion;
 import io.raftgraph.graph.state.SelectedEdgeCursor;
 import io.raftgraph.graph.store.EdgeCursor;
@@ -126,7 +127,10 @@ final class DeletionTask {
     ShardCall call = ShardCall.of(batch::writeTo, _ -> onCallEnded(false), _ -> onCallEnded(true));
     loop.getCalls()
         .callLeader(
-            sourceShard, Deletions.DELETE_BATCH, loop.getNowNs() + Deletions.STEP_TIMEOUT_NS, call);
+            sourceShard,
+            MessageType.DELETE_EDGE_BATCH,
+            loop.getNowNs() + Deletions.STEP_TIMEOUT_NS,
+            call);
   }
 
   private void onCallEnded(boolean isFailure) {

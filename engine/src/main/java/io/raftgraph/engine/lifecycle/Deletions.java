@@ -3,13 +3,13 @@ package io.raftgraph.engine.lifecycle;
 import io.raftgraph.engine.mirror.MirrorSender;
 import io.raftgraph.engine.mirror.Mirrors;
 import io.raftgraph.engine.runtime.Caller;
-import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.shard.LeaderCalls;
 import io.raftgraph.engine.shard.LeaderScope;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.shard.TaskGuard;
 import io.raftgraph.engine.shard.Waiter;
+import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.graph.mutation.MutationView;
 import io.raftgraph.graph.outcome.RequestKey;
 import io.raftgraph.graph.state.Deletion;
@@ -26,10 +26,7 @@ import java.util.function.BiConsumer;
 
 /** One loop's part in {@code delete_vertex} and {@code delete_edges}. */
 public final class Deletions {
-  /** Request: an {@link EdgeDeleteBatch}. The empty reply follows when both halves are saved. */
-  static final MessageType DELETE_BATCH = new MessageType(62);
-
-  /** The timeout of a {@link #DELETE_BATCH} call. */
+  /** The timeout of a {@link MessageType#DELETE_EDGE_BATCH} call. */
   static final long STEP_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(4);
 
   private static final long MAX_QUEUE_BYTES = 4 << 20;
@@ -46,7 +43,7 @@ public final class Deletions {
     queues =
         new LeaderScope<>(
             replicas, leader -> new DeletionQueue(leader, mirrors), DeletionQueue::close);
-    LeaderCalls.register(replicas, DELETE_BATCH, this::deleteBatch);
+    LeaderCalls.register(replicas, MessageType.DELETE_EDGE_BATCH, this::deleteBatch);
   }
 
   /**

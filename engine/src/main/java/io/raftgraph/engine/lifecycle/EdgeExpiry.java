@@ -3,16 +3,16 @@ package io.raftgraph.engine.lifecycle;
 import com.google.protobuf.TextFormat;
 import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.engine.metadata.DeletionPolicy;
-import io.raftgraph.engine.metadata.MetadataKeys;
 import io.raftgraph.engine.metadata.MetadataStore;
 import io.raftgraph.engine.mirror.Mirrors;
 import io.raftgraph.engine.runtime.EngineLoop;
-import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.RequestContext;
 import io.raftgraph.engine.runtime.Setting;
 import io.raftgraph.engine.shard.LeaderScope;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
+import io.raftgraph.engine.wire.MessageType;
+import io.raftgraph.engine.wire.SystemKeys;
 import io.raftgraph.graph.mutation.FieldChecks;
 import io.raftgraph.graph.state.SystemValue;
 import io.raftgraph.graph.store.Slice;
@@ -42,9 +42,7 @@ public final class EdgeExpiry {
   public static final List<Setting<?>> SETTINGS = List.of(LOOP_RATE);
 
   private static final Logger LOG = LoggerFactory.getLogger(EdgeExpiry.class);
-  private static final String KEY_PREFIX = MetadataKeys.EDGE_TTL_PREFIX;
   private static final long MIN_TTL_MS = 1000;
-  private static final MessageType INVALIDATE_TTLS = new MessageType(171);
 
   private final EngineLoop loop;
   private final ClusterClock clock;
@@ -53,7 +51,9 @@ public final class EdgeExpiry {
 
   private EdgeExpiry(
       EngineLoop loop, Replicas replicas, ClusterClock clock, MetadataStore metadata) {
-    policy = new DeletionPolicy(loop, replicas, metadata, KEY_PREFIX, INVALIDATE_TTLS);
+    policy =
+        new DeletionPolicy(
+            loop, replicas, metadata, SystemKeys.EDGE_TTL_PREFIX, MessageType.INVALIDATE_TTLS);
     this.loop = loop;
     this.clock = clock;
     this.metadata = metadata;
@@ -80,7 +80,7 @@ public final class EdgeExpiry {
 
   /** Returns the policies in this node's cache, which may lag. */
   List<EdgeTtl> getCachedTtls() {
-    return decodeTtls(metadata.list(KEY_PREFIX));
+    return decodeTtls(metadata.list(SystemKeys.EDGE_TTL_PREFIX));
   }
 
   /** See {@link DeletionPolicy#confirmValues}. */
@@ -103,7 +103,7 @@ public final class EdgeExpiry {
     }
     policy.readValues(
         values -> {
-          SystemValue previous = values.get(KEY_PREFIX + ttl.getLabel());
+          SystemValue previous = values.get(SystemKeys.EDGE_TTL_PREFIX + ttl.getLabel());
           long previousTtlMs = decodeTtlMs(previous);
           if (ttl.getTtlMs() == 0
               || ttl.getConfirmDeletes()
@@ -149,7 +149,7 @@ public final class EdgeExpiry {
                 ttl.getConfirmDeletes(),
                 context.getPrincipal());
     policy.storeValue(
-        KEY_PREFIX + ttl.getLabel(),
+        SystemKeys.EDGE_TTL_PREFIX + ttl.getLabel(),
         previous,
         new WireWriter().writeLong(ttl.getTtlMs()).toByteArray(),
         onCommitted,
@@ -162,7 +162,7 @@ public final class EdgeExpiry {
         .map(
             entry ->
                 EdgeTtl.newBuilder()
-                    .setLabel(entry.getKey().substring(KEY_PREFIX.length()))
+                    .setLabel(entry.getKey().substring(SystemKeys.EDGE_TTL_PREFIX.length()))
                     .setTtlMs(decodeTtlMs(entry.getValue()))
                     .build())
         .filter(ttl -> ttl.getTtlMs() != 0)

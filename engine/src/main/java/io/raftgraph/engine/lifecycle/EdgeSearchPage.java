@@ -3,7 +3,6 @@ package io.raftgraph.engine.lifecycle;
 import com.google.protobuf.ByteString;
 import io.raftgraph.engine.runtime.Caller;
 import io.raftgraph.engine.runtime.EngineLoop;
-import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.RequestContext;
 import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.shard.LeaderCalls;
@@ -11,6 +10,7 @@ import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.shard.TaskGuard;
 import io.raftgraph.engine.shard.Waiter;
+import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.graph.mutation.FieldChecks;
 import io.raftgraph.graph.store.EdgeDirection;
 import io.raftgraph.graph.store.PropertyReader;
@@ -31,9 +31,6 @@ import java.util.stream.Collectors;
  * a page depends neither on the size of the shard nor on the number of concurrent pages.
  */
 public final class EdgeSearchPage {
-  /** Request: {@link SearchEdgesRequest}. Reply: {@link SearchEdgesResponse}. */
-  private static final MessageType SEARCH = new MessageType(209);
-
   private static final long CALL_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
 
   /** Well below the time after which a call is sent again. */
@@ -69,7 +66,7 @@ public final class EdgeSearchPage {
             SearchEdgesRequest.class, (request, context) -> forwardRequest(loop, request, context));
     LeaderCalls.register(
         replicas,
-        SEARCH,
+        MessageType.SEARCH_EDGES,
         (leader, caller, input) -> {
           var page =
               new EdgeSearchPage(leader, caller, input.readMessage(SearchEdgesRequest.parser()));
@@ -90,7 +87,8 @@ public final class EdgeSearchPage {
             reply -> context.respond(reply.readMessage(SearchEdgesResponse.parser())),
             context::fail);
     int shard = loop.getTopology().checkShard(request.getShard());
-    loop.getCalls().callLeader(shard, SEARCH, loop.getNowNs() + CALL_TIMEOUT_NS, call);
+    loop.getCalls()
+        .callLeader(shard, MessageType.SEARCH_EDGES, loop.getNowNs() + CALL_TIMEOUT_NS, call);
   }
 
   private void runSlice() {

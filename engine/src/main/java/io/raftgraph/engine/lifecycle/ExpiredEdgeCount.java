@@ -2,7 +2,6 @@ package io.raftgraph.engine.lifecycle;
 
 import io.raftgraph.engine.runtime.Caller;
 import io.raftgraph.engine.runtime.EngineLoop;
-import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.RequestContext;
 import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.shard.LeaderCalls;
@@ -10,6 +9,7 @@ import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.shard.TaskGuard;
 import io.raftgraph.engine.shard.Waiter;
+import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.v1.EdgeTtl;
@@ -25,12 +25,6 @@ import org.jspecify.annotations.Nullable;
  * to the end of the first page that has such an edge.
  */
 final class ExpiredEdgeCount {
-  /**
-   * Request: the {@link EdgeTtl}, cluster time, and the vertex after which the page starts. Reply:
-   * the count, and the page's last vertex. An empty vertex is the start or the end of the shard.
-   */
-  private static final MessageType COUNT_PAGE = new MessageType(63);
-
   private static final int MAX_PAGE_SLICES = 256;
   private static final long PAGE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(8);
 
@@ -61,7 +55,8 @@ final class ExpiredEdgeCount {
   }
 
   static void install(Replicas replicas) {
-    LeaderCalls.register(replicas, COUNT_PAGE, ExpiredEdgeCount::handlePageCall);
+    LeaderCalls.register(
+        replicas, MessageType.COUNT_EXPIRED_EDGES, ExpiredEdgeCount::handlePageCall);
   }
 
   void start() {
@@ -77,7 +72,9 @@ final class ExpiredEdgeCount {
             output -> output.writeMessage(ttl).writeLong(nowMs).writeBytes(afterId),
             reply -> onPageCounted(shard, reply.readVarint(), reply.readBytes()),
             this::onShardFailed);
-    loop.getCalls().callLeader(shard, COUNT_PAGE, loop.getNowNs() + PAGE_TIMEOUT_NS, call);
+    loop.getCalls()
+        .callLeader(
+            shard, MessageType.COUNT_EXPIRED_EDGES, loop.getNowNs() + PAGE_TIMEOUT_NS, call);
   }
 
   private void onPageCounted(int shard, long pageEdgeCount, byte[] lastId) {

@@ -3,6 +3,7 @@ package io.raftgraph.engine.lifecycle;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.RequestContext;
 import io.raftgraph.engine.shard.SystemValueCalls;
+import io.raftgraph.engine.wire.SystemKeys;
 import io.raftgraph.graph.mutation.FieldChecks;
 import io.raftgraph.graph.state.SystemValue;
 import io.raftgraph.graph.store.Slice;
@@ -25,7 +26,6 @@ import org.jspecify.annotations.Nullable;
  * after an upgrade or a restore, accepts no such request, so a lost record only causes refusals.
  */
 public final class ImportBatches {
-  private static final String KEY_PREFIX = "import-batches/";
   private static final String DEFAULT_BATCH = "default";
   private static final int MAX_NAME_COUNT = 10;
   private static final long TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
@@ -66,7 +66,7 @@ public final class ImportBatches {
     this.loop = loop;
     this.request = request;
     this.context = context;
-    key = KEY_PREFIX + request.getLabel();
+    key = SystemKeys.IMPORT_BATCHES_PREFIX + request.getLabel();
   }
 
   public static void install(EngineLoop loop) {

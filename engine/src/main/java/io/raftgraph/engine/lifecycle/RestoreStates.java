@@ -2,6 +2,7 @@ package io.raftgraph.engine.lifecycle;
 
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.shard.SystemValueCalls;
+import io.raftgraph.engine.wire.SystemKeys;
 import io.raftgraph.graph.state.SystemValue;
 import io.raftgraph.protocol.v1.GetRestoreStateRequest;
 import io.raftgraph.protocol.v1.RestoreState;
@@ -13,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The endpoints of the {@link RestoreState}, which the metadata group stores. */
 public final class RestoreStates {
-  private static final String KEY = "restore-state";
   private static final long TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
 
   private RestoreStates() {}
@@ -26,9 +26,9 @@ public final class RestoreStates {
                 SystemValueCalls.list(
                     loop,
                     loop.getTopology().getMetadataShard(),
-                    KEY,
+                    SystemKeys.RESTORE_STATE,
                     loop.getNowNs() + TIMEOUT_NS,
-                    values -> context.respond(decodeState(values.get(KEY))),
+                    values -> context.respond(decodeState(values.get(SystemKeys.RESTORE_STATE))),
                     context::fail));
     loop.getEndpoints()
         .register(
@@ -37,7 +37,7 @@ public final class RestoreStates {
                 SystemValueCalls.compareAndSet(
                     loop,
                     loop.getTopology().getMetadataShard(),
-                    KEY,
+                    SystemKeys.RESTORE_STATE,
                     Math.max(0, state.getVersion()),
                     new WireWriter()
                         .writeLong(state.getBackupId())

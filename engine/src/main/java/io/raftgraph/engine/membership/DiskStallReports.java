@@ -1,7 +1,7 @@
 package io.raftgraph.engine.membership;
 
 import io.raftgraph.engine.runtime.EngineLoop;
-import io.raftgraph.engine.runtime.MessageType;
+import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.protocol.v1.NodeInfo;
 import java.util.HashMap;
 import java.util.Map;
@@ -12,9 +12,6 @@ import java.util.concurrent.TimeUnit;
  * the control loop.
  */
 final class DiskStallReports {
-  /** Holds the duration of the stall in nanoseconds. */
-  private static final MessageType DISK_STALL = MessageType.createUnprobed(46);
-
   private static final long REPORT_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
   private static final long REPORT_LIFETIME_NS = 3 * REPORT_INTERVAL_NS;
 
@@ -27,7 +24,7 @@ final class DiskStallReports {
     this.loop = loop;
     loop.getMessenger()
         .register(
-            DISK_STALL,
+            MessageType.DISK_STALL,
             (nodeId, _, _, body) ->
                 reportsByNode.put(nodeId, new Report(body.readVarint(), loop.getNowNs())));
     loop.scheduleRepeating(REPORT_INTERVAL_NS, this::sendReports);
@@ -49,7 +46,7 @@ final class DiskStallReports {
     }
     for (NodeInfo node : loop.getTopology().getClusterMap().getNodesList()) {
       loop.getMessenger()
-          .sendToShard(node.getId(), loop.getTopology().getMetadataShard(), DISK_STALL)
+          .sendToShard(node.getId(), loop.getTopology().getMetadataShard(), MessageType.DISK_STALL)
           .writeVarint(stallDurationNs);
     }
   }

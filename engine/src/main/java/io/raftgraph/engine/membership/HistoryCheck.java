@@ -2,11 +2,11 @@ package io.raftgraph.engine.membership;
 
 import io.raftgraph.engine.retention.RetentionFloor;
 import io.raftgraph.engine.runtime.EngineLoop;
-import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.Messenger;
 import io.raftgraph.engine.shard.AppliedState;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
+import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.protocol.v1.ShardPlacement;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
@@ -21,9 +21,6 @@ import java.util.function.IntConsumer;
  * that tokens still name.
  */
 final class HistoryCheck {
-  private static final MessageType QUERY = new MessageType(42);
-  private static final MessageType CONFIRMATION = new MessageType(43);
-
   /** The destination can lose its disk at any time, so a confirmation expires. */
   private static final long CONFIRMATION_LIFETIME_NS = TimeUnit.SECONDS.toNanos(2);
 
@@ -46,18 +43,19 @@ final class HistoryCheck {
     this.loop = loop;
     Messenger messenger = loop.getMessenger();
     messenger.register(
-        QUERY,
+        MessageType.HISTORY_QUERY,
         (leaderId, _, shard, body) -> {
           Replica replica = replicas.get(shard);
           if (replica != null
               && replica.isCurrent()
               && !replica.getRaft().isRepairing()
               && hasRetainedLog(replica)) {
-            Query.decode(body).encode(messenger.sendToShard(leaderId, shard, CONFIRMATION));
+            Query.decode(body)
+                .encode(messenger.sendToShard(leaderId, shard, MessageType.HISTORY_CONFIRMATION));
           }
         });
     messenger.register(
-        CONFIRMATION,
+        MessageType.HISTORY_CONFIRMATION,
         (_, _, shard, body) -> {
           confirmedQueriesByShard.put(shard, Query.decode(body));
           onConfirmed.accept(shard);
@@ -83,7 +81,9 @@ final class HistoryCheck {
   /** Asks the joining node of {@code placement} for a confirmation. */
   void queryDestination(int shard, ShardPlacement placement) {
     new Query(placement.getVersion(), loop.getNowNs())
-        .encode(loop.getMessenger().sendToShard(placement.getJoiningNode(), shard, QUERY));
+        .encode(
+            loop.getMessenger()
+                .sendToShard(placement.getJoiningNode(), shard, MessageType.HISTORY_QUERY));
   }
 
   /** Returns whether the joining node of {@code placement} has confirmed a recent query. */

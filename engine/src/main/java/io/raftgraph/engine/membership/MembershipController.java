@@ -4,13 +4,14 @@ import io.raftgraph.engine.metadata.MetadataImage;
 import io.raftgraph.engine.metadata.VersionAnnouncer;
 import io.raftgraph.engine.runtime.Caller;
 import io.raftgraph.engine.runtime.EngineLoop;
-import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.PeerHealth;
 import io.raftgraph.engine.runtime.RecoveryPlans;
 import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.shard.Waiter;
+import io.raftgraph.engine.wire.MessageType;
+import io.raftgraph.engine.wire.SystemKeys;
 import io.raftgraph.graph.state.Evaluator;
 import io.raftgraph.graph.state.SystemValue;
 import io.raftgraph.protocol.RaftGraphException;
@@ -28,20 +29,6 @@ import java.util.function.Consumer;
  * no state of its own.
  */
 final class MembershipController {
-  static final MessageType CHANGE = new MessageType(40);
-
-  /**
-   * Holds the shard, the version of its placement, and the node that has left the shard, or {@link
-   * Topology#NO_NODE} if the move is to be undone.
-   */
-  static final MessageType MOVE_COMPLETED = new MessageType(41);
-
-  /**
-   * Gets a new version with each change by an operator. A {@link #CHANGE} names the version that
-   * was current while its client waited, so a late copy cannot undo a later change.
-   */
-  static final String LAST_CHANGE_KEY = "membership-change";
-
   private static final long PLAN_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long MAX_RESPONSIVE_SILENCE_NS = TimeUnit.SECONDS.toNanos(3);
 
@@ -61,10 +48,10 @@ final class MembershipController {
   }
 
   void start(Replicas replicas) {
-    replicas.registerCallHandler(CHANGE, this::onChange);
+    replicas.registerCallHandler(MessageType.CHANGE_MEMBERSHIP, this::onChange);
     loop.getMessenger()
         .register(
-            MOVE_COMPLETED,
+            MessageType.MOVE_COMPLETED,
             (_, _, _, body) ->
                 completeMove(body.readVarint32(), body.readVarint(), body.readVarint32()));
     loop.scheduleRepeating(PLAN_INTERVAL_NS, () -> editIfLeading(this::planMoves));
@@ -76,7 +63,8 @@ final class MembershipController {
     replica.awaitWritable(
         Waiter.of(
             () -> {
-              SystemValue lastChange = replica.getEvaluator().getSystemValue(LAST_CHANGE_KEY);
+              SystemValue lastChange =
+                  replica.getEvaluator().getSystemValue(SystemKeys.LAST_MEMBERSHIP_CHANGE);
               if (expectedVersion != (lastChange == null ? 0 : lastChange.version())) {
                 // The caller retries at once, and reads the other change only after its commit.
                 replica.awaitCommit(
@@ -90,7 +78,9 @@ final class MembershipController {
               try {
                 ClusterMap map =
                     editMap(replica, editor -> MembershipChanges.applyChange(editor, change));
-                replica.getEvaluator().setSystemValue(LAST_CHANGE_KEY, new byte[0]);
+                replica
+                    .getEvaluator()
+                    .setSystemValue(SystemKeys.LAST_MEMBERSHIP_CHANGE, new byte[0]);
                 replica.awaitCommit(
                     Waiter.of(() -> caller.reply().writeMessage(map), caller::redirectAmbiguous));
               } catch (RaftGraphException e) {
@@ -169,15 +159,14 @@ final class MembershipController {
     Evaluator evaluator = replica.getEvaluator();
     ClusterMap current =
         MetadataImage.decodeMap(
-            evaluator.getSystemValue(MetadataImage.CLUSTER_MAP_KEY),
-            loop.getTopology().getClusterMap());
+            evaluator.getSystemValue(SystemKeys.CLUSTER_MAP), loop.getTopology().getClusterMap());
     MapEditor editor =
         new MapEditor(MapEditor.advanceToEpoch(current, RecoveryPlans.getPlan(current).getEpoch()));
     edit.accept(editor);
     ClusterMap edited = editor.build();
     if (edited.getVersion() != current.getVersion()) {
       evaluator.setSystemValue(
-          MetadataImage.CLUSTER_MAP_KEY, new WireWriter().writeMessage(edited).toByteArray());
+          SystemKeys.CLUSTER_MAP, new WireWriter().writeMessage(edited).toByteArray());
     }
     return edited;
   }

@@ -9,6 +9,8 @@ import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.shard.LeaderBalancer;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.shard.SystemValueCalls;
+import io.raftgraph.engine.wire.MessageType;
+import io.raftgraph.engine.wire.SystemKeys;
 import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.MembershipChange;
@@ -48,7 +50,7 @@ public final class MembershipService {
     SystemValueCalls.list(
         loop,
         loop.getTopology().getMetadataShard(),
-        MembershipController.LAST_CHANGE_KEY,
+        SystemKeys.LAST_MEMBERSHIP_CHANGE,
         deadlineNs,
         values -> {
           if (context.isCancelled() || loop.hasRecentStall() || loop.getNowNs() >= deadlineNs) {
@@ -86,6 +88,6 @@ public final class MembershipService {
             });
     loop.getCalls()
         .callLeader(
-            loop.getTopology().getMetadataShard(), MembershipController.CHANGE, deadlineNs, call);
+            loop.getTopology().getMetadataShard(), MessageType.CHANGE_MEMBERSHIP, deadlineNs, call);
   }
 }

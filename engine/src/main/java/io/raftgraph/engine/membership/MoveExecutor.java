@@ -6,6 +6,8 @@ import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.ReplicaListener;
 import io.raftgraph.engine.shard.Replicas;
+import io.raftgraph.engine.wire.MessageType;
+import io.raftgraph.engine.wire.SystemKeys;
 import io.raftgraph.graph.state.SystemValue;
 import io.raftgraph.protocol.v1.ShardPlacement;
 import io.raftgraph.protocol.wire.WireReader;
@@ -27,9 +29,6 @@ import org.jspecify.annotations.Nullable;
  * older cached map would undo the move.
  */
 final class MoveExecutor implements ReplicaListener {
-  /** Holds the version of the placement, and the destination and source of its move. */
-  private static final String PLACEMENT_KEY = "placement";
-
   private static final long STEP_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final HistoryCheck historyCheck;
@@ -71,12 +70,12 @@ final class MoveExecutor implements ReplicaListener {
     if (!replica.isWritable()) {
       return;
     }
-    SystemValue storedPlacement = replica.getEvaluator().getSystemValue(PLACEMENT_KEY);
+    SystemValue storedPlacement = replica.getEvaluator().getSystemValue(SystemKeys.PLACEMENT);
     if (placement.getVersion() > readVersion(storedPlacement)) {
       replica
           .getEvaluator()
           .setSystemValue(
-              PLACEMENT_KEY,
+              SystemKeys.PLACEMENT,
               new WireWriter()
                   .writeVarint(placement.getVersion())
                   .writeVarint(placement.getJoiningNode())
@@ -87,7 +86,7 @@ final class MoveExecutor implements ReplicaListener {
       reportMove(replica, placement, Topology.NO_NODE);
     } else if (!isSatisfied(replica.getRaft().configuration(), placement)
         && placement.getVersion()
-            == readVersion(replica.getState().getSystemValue(PLACEMENT_KEY))) {
+            == readVersion(replica.getState().getSystemValue(SystemKeys.PLACEMENT))) {
       int replacedNode =
           findReplacedNode(
               replica.getRaft().configuration(),
@@ -145,7 +144,7 @@ final class MoveExecutor implements ReplicaListener {
     int metadataShard = loop.getTopology().getMetadataShard();
     for (int nodeId : loop.getTopology().getReplicaNodes(metadataShard)) {
       loop.getMessenger()
-          .sendToShard(nodeId, metadataShard, MembershipController.MOVE_COMPLETED)
+          .sendToShard(nodeId, metadataShard, MessageType.MOVE_COMPLETED)
           .writeVarint(leader.getShard())
           .writeVarint(placement.getVersion())
           .writeVarint(removedNode);

@@ -3,7 +3,6 @@ package io.raftgraph.engine.membership;
 import io.raftgraph.engine.retention.ClusterCapacity;
 import io.raftgraph.engine.runtime.Caller;
 import io.raftgraph.engine.runtime.EngineLoop;
-import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.Node;
 import io.raftgraph.engine.runtime.PeerHealth;
 import io.raftgraph.engine.runtime.ShardCall;
@@ -11,6 +10,7 @@ import io.raftgraph.engine.shard.LeaderCalls;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.shard.Waiter;
+import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.raft.Configuration;
@@ -29,15 +29,6 @@ import java.util.function.Consumer;
  * does after its own sync. A limit on the lag would accept a stalled disk in an idle shard.
  */
 final class QuorumProbe {
-  /** Reply: the barrier's term and index, and the configuration. */
-  private static final MessageType COMMIT_BARRIER = new MessageType(44);
-
-  /**
-   * Request: the barrier's term and index. Reply: each reachable voter and its relay, or a redirect
-   * if the replica does not count.
-   */
-  private static final MessageType CHECK_VOTER = new MessageType(45);
-
   private static final long CALL_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(1500);
 
   private final EngineLoop loop;
@@ -60,9 +51,9 @@ final class QuorumProbe {
 
   static void install(Replicas replicas, ClusterCapacity capacity) {
     LeaderCalls.register(
-        replicas, COMMIT_BARRIER, (leader, caller, _) -> commitBarrier(leader, caller));
+        replicas, MessageType.COMMIT_BARRIER, (leader, caller, _) -> commitBarrier(leader, caller));
     replicas.registerCallHandler(
-        CHECK_VOTER,
+        MessageType.CHECK_VOTER,
         (replica, caller, request) -> {
           long term = request.readVarint();
           replica.awaitApplied(
@@ -89,7 +80,7 @@ final class QuorumProbe {
     loop.getCalls()
         .callLeader(
             shard,
-            COMMIT_BARRIER,
+            MessageType.COMMIT_BARRIER,
             loop.getNowNs() + CALL_TIMEOUT_NS,
             ShardCall.of(_ -> {}, this::checkVoters, _ -> onResult.accept(false)));
   }
@@ -135,7 +126,7 @@ final class QuorumProbe {
           .callNode(
               nodeId,
               shard,
-              CHECK_VOTER,
+              MessageType.CHECK_VOTER,
               loop.getNowNs() + CALL_TIMEOUT_NS,
               ShardCall.of(
                   request -> request.writeVarint(term).writeVarint(index),

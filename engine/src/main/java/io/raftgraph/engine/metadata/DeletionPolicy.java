@@ -2,7 +2,6 @@ package io.raftgraph.engine.metadata;
 
 import io.raftgraph.engine.runtime.Caller;
 import io.raftgraph.engine.runtime.EngineLoop;
-import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.RequestContext;
 import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.shard.LeaderCalls;
@@ -10,6 +9,7 @@ import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.shard.SystemValueCalls;
 import io.raftgraph.engine.shard.Waiter;
+import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.graph.state.SystemValue;
 import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.v1.ErrorCode;

@@ -25,9 +25,6 @@ import org.slf4j.LoggerFactory;
  */
 public record MetadataImage(
     long version, ClusterMap clusterMap, NavigableMap<String, SystemValue> values) {
-  /** Holds the cluster map once it differs from the one that the cluster was created with. */
-  public static final String CLUSTER_MAP_KEY = "cluster-map";
-
   private static final Logger LOG = LoggerFactory.getLogger(MetadataImage.class);
 
   /** Two copies, because a node without one cannot start until it reaches a peer. */

@@ -4,13 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import io.raftgraph.engine.runtime.Caller;
 import io.raftgraph.engine.runtime.EngineLoop;
-import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.Platform;
 import io.raftgraph.engine.runtime.RecoveryPlans;
 import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.shard.SystemValueCalls;
+import io.raftgraph.engine.wire.MessageType;
+import io.raftgraph.engine.wire.SystemKeys;
 import io.raftgraph.graph.state.SystemValue;
 import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.protocol.v1.NodeInfo;
@@ -38,8 +39,6 @@ import org.slf4j.LoggerFactory;
  */
 final class MetadataSync {
   private static final Logger LOG = LoggerFactory.getLogger(MetadataSync.class);
-  private static final MessageType FETCH = new MessageType(30);
-  private static final MessageType CACHED_VERSION = new MessageType(34);
   private static final long FETCH_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
   private static final long STORE_CHECK_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
   private static final int STALLED_STORE_CHECK_COUNT = 3;
@@ -66,9 +65,11 @@ final class MetadataSync {
     this.loop = loop;
     this.image = image;
     this.plans = image.clusterMap().getRecoveryPlansList();
-    loop.getCalls().register(FETCH, this::onFetch);
+    loop.getCalls().register(MessageType.FETCH_METADATA, this::onFetch);
     loop.getMessenger()
-        .register(CACHED_VERSION, (nodeId, _, _, body) -> onCachedVersion(nodeId, body.readLong()));
+        .register(
+            MessageType.CACHED_METADATA_VERSION,
+            (nodeId, _, _, body) -> onCachedVersion(nodeId, body.readLong()));
   }
 
   /**
@@ -148,7 +149,9 @@ final class MetadataSync {
       }
     }
     for (int nodeId : nodeIds) {
-      loop.getMessenger().sendToShard(nodeId, shard, CACHED_VERSION).writeLong(image.version());
+      loop.getMessenger()
+          .sendToShard(nodeId, shard, MessageType.CACHED_METADATA_VERSION)
+          .writeLong(image.version());
     }
   }
 
@@ -157,7 +160,8 @@ final class MetadataSync {
       // No leader informs a node that a rebuild has dropped from the map, so it would keep its
       // replicas.
       loop.getMessenger()
-          .sendToShard(nodeId, loop.getTopology().getMetadataShard(), CACHED_VERSION)
+          .sendToShard(
+              nodeId, loop.getTopology().getMetadataShard(), MessageType.CACHED_METADATA_VERSION)
           .writeLong(image.version());
     } else {
       onVersionAnnounced(nodeId, version);
@@ -183,7 +187,7 @@ final class MetadataSync {
         .callNode(
             announcingNode,
             loop.getTopology().getMetadataShard(),
-            FETCH,
+            MessageType.FETCH_METADATA,
             loop.getNowNs() + FETCH_TIMEOUT_NS,
             ShardCall.of(
                 request -> request.writeLong(image.version()).writeLong(lastValueVersion),
@@ -229,7 +233,7 @@ final class MetadataSync {
       values.put(key, requireNonNull(image.values().get(key)));
     }
     ClusterMap map =
-        MetadataImage.decodeMap(values.get(MetadataImage.CLUSTER_MAP_KEY), image.clusterMap());
+        MetadataImage.decodeMap(values.get(SystemKeys.CLUSTER_MAP), image.clusterMap());
     storeImage(new MetadataImage(version, map, values));
   }
 

@@ -5,12 +5,12 @@ import io.micrometer.core.instrument.FunctionCounter;
 import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.engine.runtime.Caller;
 import io.raftgraph.engine.runtime.EngineLoop;
-import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.PeerHealth;
 import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.engine.shard.NodeReplicas;
 import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.protocol.v1.NodeInfo;
 import io.raftgraph.protocol.v1.NodeStatus;
 import io.raftgraph.protocol.v1.ReplicaStatus;
@@ -36,7 +36,6 @@ import java.util.stream.Collectors;
  * loops.
  */
 public final class StatusService {
-  private static final MessageType NODE_STATUS = new MessageType(33);
   private static final long NODE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
   private static final long MAX_LAG_MS = 5000;
 
@@ -61,7 +60,9 @@ public final class StatusService {
     loop.getEndpoints()
         .register(StatusRequest.class, (_, context) -> collectStatus(context::respond));
     loop.getCalls()
-        .register(NODE_STATUS, (caller, _) -> describeReplicas(0, new ArrayList<>(), caller));
+        .register(
+            MessageType.GET_NODE_STATUS,
+            (caller, _) -> describeReplicas(0, new ArrayList<>(), caller));
   }
 
   public void collectStatus(Consumer<StatusResponse> onStatus) {
@@ -87,7 +88,7 @@ public final class StatusService {
           .callNode(
               node.getId(),
               topology.getMetadataShard(),
-              NODE_STATUS,
+              MessageType.GET_NODE_STATUS,
               loop.getNowNs() + NODE_TIMEOUT_NS,
               ShardCall.of(
                   _ -> {},

@@ -1,5 +1,6 @@
 package io.raftgraph.engine.metadata;
 
+import io.raftgraph.engine.wire.SystemKeys;
 import io.raftgraph.graph.state.SystemValue;
 import io.raftgraph.protocol.v1.Problem;
 import io.raftgraph.protocol.v1.RetentionPolicy;
@@ -35,7 +36,7 @@ public final class SuspendedRetention {
   }
 
   static List<Problem> listProblems(MetadataStore metadata) {
-    if (!isSuspended(metadata.get(MetadataKeys.RETENTION_POLICY))) {
+    if (!isSuspended(metadata.get(SystemKeys.RETENTION_POLICY))) {
       return List.of();
     }
     return List.of(

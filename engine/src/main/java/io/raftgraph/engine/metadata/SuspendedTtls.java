@@ -3,6 +3,7 @@ package io.raftgraph.engine.metadata;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.TextFormat;
 import io.raftgraph.engine.runtime.Setting;
+import io.raftgraph.engine.wire.SystemKeys;
 import io.raftgraph.protocol.v1.Problem;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
@@ -22,14 +23,14 @@ public final class SuspendedTtls {
   }
 
   static List<Problem> listProblems(MetadataStore metadata) {
-    return metadata.list(MetadataKeys.EDGE_TTL_PREFIX).entrySet().stream()
+    return metadata.list(SystemKeys.EDGE_TTL_PREFIX).entrySet().stream()
         .filter(entry -> entry.getValue().bytes().length > Long.BYTES)
         .map(entry -> createProblem(entry.getKey(), entry.getValue().bytes()))
         .toList();
   }
 
   private static Problem createProblem(String key, byte[] value) {
-    String label = key.substring(MetadataKeys.EDGE_TTL_PREFIX.length());
+    String label = key.substring(SystemKeys.EDGE_TTL_PREFIX.length());
     return Problem.newBuilder()
         .setSeverity(Problem.Severity.WARNING)
         .setDescription(

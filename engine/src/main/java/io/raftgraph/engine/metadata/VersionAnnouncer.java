@@ -1,9 +1,9 @@
 package io.raftgraph.engine.metadata;
 
 import io.raftgraph.engine.runtime.EngineLoop;
-import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.ReplicaListener;
+import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.protocol.v1.NodeInfo;
 import io.raftgraph.raft.Entry;
 import java.util.HashMap;
@@ -15,8 +15,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The metadata leader's announcement of its version to every node. Runs on the control loop. */
 public final class VersionAnnouncer implements ReplicaListener {
-  private static final MessageType PING = new MessageType(31);
-
   private static final long PING_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
 
   private final EngineLoop loop;
@@ -31,7 +29,7 @@ public final class VersionAnnouncer implements ReplicaListener {
     this.loop = loop;
     loop.getMessenger()
         .register(
-            PING,
+            MessageType.METADATA_PING,
             (leader, _, _, body) -> {
               lastPingNs = loop.getNowNs();
               sync.onVersionAnnounced(leader, body.readLong());
@@ -89,7 +87,7 @@ public final class VersionAnnouncer implements ReplicaListener {
     for (int nodeId : nodeIds) {
       firstPingNsByNode.putIfAbsent(nodeId, loop.getNowNs());
       loop.getMessenger()
-          .sendToShard(nodeId, replica.getShard(), PING)
+          .sendToShard(nodeId, replica.getShard(), MessageType.METADATA_PING)
           .writeLong(MetadataSync.getVersion(replica));
     }
   }

@@ -3,6 +3,7 @@ package io.raftgraph.engine.mirror;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.engine.wire.MessageType;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
@@ -83,7 +84,7 @@ public final class InboundFlush {
             },
             _ -> loop.schedule(RETRY_DELAY_NS, () -> onCallEnded(source, flushedNumbers[source])));
     long deadlineNs = loop.getNowNs() + (awaitsBacklog ? BACKLOG_TIMEOUT_NS : TIMEOUT_NS);
-    loop.getCalls().callLeader(source, Mirrors.FLUSH_MIRRORS, deadlineNs, call);
+    loop.getCalls().callLeader(source, MessageType.FLUSH_MIRRORS, deadlineNs, call);
   }
 
   private void onCallEnded(int source, long flushedNumber) {

@@ -5,6 +5,7 @@ import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.shard.BookmarkPositions;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Waiter;
+import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.graph.state.MirrorBatchHeader;
 import io.raftgraph.graph.state.MirrorLink;
 import io.raftgraph.graph.state.MirrorLink.OutboxPosition;
@@ -105,7 +106,8 @@ final class MirrorChannel {
       batches.add(batch);
       sent = batch.end;
       loop.getCalls()
-          .callLeader(targetShard, Mirrors.MIRROR_BATCH, loop.getNowNs() + CALL_TIMEOUT_NS, batch);
+          .callLeader(
+              targetShard, MessageType.MIRROR_BATCH, loop.getNowNs() + CALL_TIMEOUT_NS, batch);
     }
   }
 
@@ -156,7 +158,10 @@ final class MirrorChannel {
             _ -> retryQuery());
     loop.getCalls()
         .callLeader(
-            targetShard, Mirrors.GET_RECEIVED_VERSION, loop.getNowNs() + CALL_TIMEOUT_NS, call);
+            targetShard,
+            MessageType.GET_RECEIVED_MIRROR_VERSION,
+            loop.getNowNs() + CALL_TIMEOUT_NS,
+            call);
   }
 
   private void finishQuery(long receivedVersion) {

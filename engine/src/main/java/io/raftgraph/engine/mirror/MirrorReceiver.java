@@ -5,6 +5,7 @@ import io.raftgraph.engine.shard.BookmarkPositions;
 import io.raftgraph.engine.shard.LeaderCalls;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Waiter;
+import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.graph.state.MirrorBatchHeader;
 import io.raftgraph.protocol.wire.WireReader;
 import java.util.ArrayDeque;
@@ -33,7 +34,7 @@ final class MirrorReceiver {
     this.leader = leader;
   }
 
-  /** Handles a {@link Mirrors#MIRROR_BATCH} call on a writable leader. */
+  /** Handles a {@link MessageType#MIRROR_BATCH} call on a writable leader. */
   void receiveBatch(Caller caller, WireReader request) {
     boolean canWait =
         request.remaining() >= MIN_BULK_BATCH_BYTES

@@ -3,14 +3,12 @@ package io.raftgraph.engine.mirror;
 import io.micrometer.core.instrument.Tags;
 import io.raftgraph.engine.runtime.Caller;
 import io.raftgraph.engine.runtime.EngineLoop;
-import io.raftgraph.engine.runtime.MessageType;
-import io.raftgraph.engine.shard.BookmarkPositions;
 import io.raftgraph.engine.shard.LeaderCalls;
 import io.raftgraph.engine.shard.LeaderScope;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.shard.Waiter;
-import io.raftgraph.graph.state.MirrorBatchHeader;
+import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.protocol.wire.WireReader;
 import java.util.BitSet;
 import java.util.List;
@@ -20,21 +18,6 @@ import java.util.function.Consumer;
 
 /** One loop's mirroring: the senders of the shards that it leads, and the receiving handler. */
 public final class Mirrors {
-  /**
-   * Request: a {@link MirrorBatchHeader}, then the mirrors. Reply: the target's position as in
-   * {@link BookmarkPositions}, and whether it has saved them.
-   */
-  static final MessageType MIRROR_BATCH = new MessageType(60);
-
-  /**
-   * Request: a target shard, and whether to wait for it. Reply: whether it has saved the present
-   * outbox.
-   */
-  static final MessageType FLUSH_MIRRORS = new MessageType(64);
-
-  /** Request: the source shard. Reply: the version of the target's last mirror from it. */
-  static final MessageType GET_RECEIVED_VERSION = new MessageType(158);
-
   private static final long MAINTENANCE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final LeaderScope<MirrorSender> senders;
@@ -50,12 +33,13 @@ public final class Mirrors {
     receivers = new LeaderScope<>(replicas, MirrorReceiver::new, _ -> {});
     LeaderCalls.register(
         replicas,
-        MIRROR_BATCH,
+        MessageType.MIRROR_BATCH,
         (leader, caller, request) -> receivers.get(leader).receiveBatch(caller, request));
-    LeaderCalls.register(replicas, GET_RECEIVED_VERSION, Mirrors::sendReceivedVersion);
+    LeaderCalls.register(
+        replicas, MessageType.GET_RECEIVED_MIRROR_VERSION, Mirrors::sendReceivedVersion);
     flushes = new LeaderScope<>(replicas, InboundFlush::new, _ -> {});
 
-    replicas.registerCallHandler(FLUSH_MIRRORS, this::flushOutbox);
+    replicas.registerCallHandler(MessageType.FLUSH_MIRRORS, this::flushOutbox);
     loop.scheduleRepeating(
         MAINTENANCE_INTERVAL_NS,
         () -> {

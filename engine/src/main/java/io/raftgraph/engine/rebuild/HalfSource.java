@@ -1,12 +1,12 @@
 package io.raftgraph.engine.rebuild;
 
 import io.raftgraph.engine.runtime.Caller;
-import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.shard.BookmarkPositions;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.shard.TaskGuard;
 import io.raftgraph.engine.shard.Waiter;
+import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.graph.state.EdgeImage;
 import io.raftgraph.graph.state.MirrorLink;
 import io.raftgraph.graph.state.RebuildEvaluator;
@@ -29,26 +29,6 @@ import java.util.function.Predicate;
  * <p>Each request starts with the caller's shard, and the version before its next mirror.
  */
 final class HalfSource {
-  /**
-   * Reply: the epoch of the last rebuild, or 0, and then its {@link RebuildRecord.LinkVersions}.
-   */
-  static final MessageType READ_LINK = new MessageType(154);
-
-  /**
-   * Request: whether to read out halves and in halves, and a position. Reply: the next position,
-   * then the halves.
-   */
-  static final MessageType SCAN_HALVES = new MessageType(155, true);
-
-  /** Request: halves. Reply: those whose other half is absent. */
-  static final MessageType FIND_ORPHANS = new MessageType(156, true);
-
-  /**
-   * Request: a version. Reply: the trimmed version, the tail version, the shard's position as in
-   * {@link BookmarkPositions} or 0, then some of the mirrors after that version.
-   */
-  static final MessageType READ_OUTBOX = new MessageType(157, true);
-
   private static final int OUTBOX_PAGE_BYTES = 1 << 20;
 
   @FunctionalInterface
@@ -69,10 +49,10 @@ final class HalfSource {
                 type,
                 (replica, caller, request) ->
                     onCall(handler, isCopying.test(replica), replica, caller, request));
-    register.accept(READ_LINK, HalfSource::readLink);
-    register.accept(SCAN_HALVES, HalfSource::scanHalves);
-    register.accept(FIND_ORPHANS, HalfSource::findOrphans);
-    register.accept(READ_OUTBOX, HalfSource::readOutbox);
+    register.accept(MessageType.READ_LINK, HalfSource::readLink);
+    register.accept(MessageType.SCAN_HALVES, HalfSource::scanHalves);
+    register.accept(MessageType.FIND_ORPHANS, HalfSource::findOrphans);
+    register.accept(MessageType.READ_OUTBOX, HalfSource::readOutbox);
   }
 
   private static void onCall(

@@ -1,11 +1,11 @@
 package io.raftgraph.engine.rebuild;
 
 import io.raftgraph.engine.runtime.EngineLoop;
-import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.engine.shard.RebuildLog;
 import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.graph.state.EdgeImage;
 import io.raftgraph.graph.state.RebuildEvaluator;
 import io.raftgraph.graph.store.EdgeDirection;
@@ -63,7 +63,7 @@ final class LinkCopy {
 
   void chooseWinners(RebuildRecord.LinkVersions own, Runnable onChosen) {
     callPeer(
-        HalfSource.READ_LINK,
+        MessageType.READ_LINK,
         _ -> {},
         reply -> {
           if (peerSurvivor == Topology.NO_NODE) {
@@ -86,7 +86,7 @@ final class LinkCopy {
   /** Deletes those {@code halves} whose other half the peer lacks. */
   void deleteOrphans(List<EdgeImage> halves, Runnable onDeleted) {
     callPeer(
-        HalfSource.FIND_ORPHANS,
+        MessageType.FIND_ORPHANS,
         request -> halves.forEach(half -> half.toDeleted().encode(request)),
         reply -> {
           EdgeImage.decodeAll(reply).forEach(this::restoreHalf);
@@ -106,7 +106,7 @@ final class LinkCopy {
 
   private void copyPage(byte[] position, Runnable onLastPage) {
     callPeer(
-        HalfSource.SCAN_HALVES,
+        MessageType.SCAN_HALVES,
         request ->
             request
                 .writeBoolean(isCopied(EdgeDirection.IN))
@@ -127,7 +127,7 @@ final class LinkCopy {
   private void readOutbox(
       long afterVersion, Map<EdgeImage.Identity, EdgeImage> lastImages, Runnable onCopied) {
     callPeer(
-        HalfSource.READ_OUTBOX,
+        MessageType.READ_OUTBOX,
         request -> request.writeVarint(afterVersion),
         reply -> {
           long version = Math.max(afterVersion, reply.readVarint());

@@ -1,9 +1,9 @@
 package io.raftgraph.engine.rebuild;
 
-import io.raftgraph.engine.metadata.MetadataKeys;
 import io.raftgraph.engine.metadata.MetadataStore;
 import io.raftgraph.engine.metadata.SuspendedRetention;
 import io.raftgraph.engine.metadata.SuspendedTtls;
+import io.raftgraph.engine.wire.SystemKeys;
 import io.raftgraph.graph.state.Evaluator;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.v1.Credential;
@@ -27,7 +27,7 @@ final class MetadataRebuild {
     cache.list("").forEach((key, value) -> values.put(key, value.bytes()));
     values.keySet().removeIf(MetadataRebuild::describesLog);
     values.compute(
-        MetadataKeys.RETENTION_POLICY, (_, bytes) -> SuspendedRetention.suspendPolicy(bytes));
+        SystemKeys.RETENTION_POLICY, (_, bytes) -> SuspendedRetention.suspendPolicy(bytes));
     evaluator.listSystemValues("").keySet().stream()
         .filter(key -> !describesLog(key) && !values.containsKey(key))
         .forEach(key -> evaluator.setSystemValue(key, null));
@@ -42,10 +42,10 @@ final class MetadataRebuild {
    */
   private static byte[] withdrawPermission(
       String key, byte[] bytes, Predicate<String> keepsCredential) {
-    if (key.startsWith(MetadataKeys.EDGE_TTL_PREFIX)) {
+    if (key.startsWith(SystemKeys.EDGE_TTL_PREFIX)) {
       return SuspendedTtls.suspendTtl(bytes);
     }
-    if (key.startsWith(MetadataKeys.CREDENTIAL_PREFIX)) {
+    if (key.startsWith(SystemKeys.CREDENTIAL_PREFIX)) {
       Credential credential = Slice.of(bytes).parseMessage(Credential.parser());
       return keepsCredential.test(credential.getName())
           ? bytes
@@ -55,7 +55,7 @@ final class MetadataRebuild {
   }
 
   private static boolean describesLog(String key) {
-    return !key.equals(MetadataKeys.RETENTION_POLICY)
+    return !key.equals(SystemKeys.RETENTION_POLICY)
         && LOG_KEY_PREFIXES.stream().anyMatch(key::startsWith);
   }
 }

@@ -1,5 +1,6 @@
 package io.raftgraph.engine.rebuild;
 
+import io.raftgraph.engine.wire.SystemKeys;
 import io.raftgraph.graph.state.Evaluator;
 import io.raftgraph.graph.state.ShardState;
 import io.raftgraph.graph.state.SystemValue;
@@ -19,8 +20,6 @@ import org.jspecify.annotations.Nullable;
  */
 record RebuildRecord(
     int epoch, Stage stage, long firstUnconfirmedVersion, List<LinkVersions> links) {
-  private static final String KEY = "rebuild/record";
-
   /** The ordinal is stored. */
   enum Stage {
     /** The unconfirmed changes are getting new versions. */
@@ -62,7 +61,7 @@ record RebuildRecord(
   }
 
   static @Nullable RebuildRecord read(ShardState state) {
-    SystemValue value = state.getSystemValue(KEY);
+    SystemValue value = state.getSystemValue(SystemKeys.REBUILD_RECORD);
     if (value == null) {
       return null;
     }
@@ -87,6 +86,6 @@ record RebuildRecord(
             .writeByte(newStage.ordinal())
             .writeVarint(firstUnconfirmedVersion);
     links.forEach(link -> link.encode(output));
-    evaluator.setSystemValue(KEY, output.toByteArray());
+    evaluator.setSystemValue(SystemKeys.REBUILD_RECORD, output.toByteArray());
   }
 }

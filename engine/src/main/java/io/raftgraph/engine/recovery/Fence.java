@@ -1,11 +1,11 @@
 package io.raftgraph.engine.recovery;
 
 import io.raftgraph.engine.runtime.EngineLoop;
-import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.PeerHealth;
 import io.raftgraph.engine.runtime.Platform;
 import io.raftgraph.engine.runtime.RecoveryPlans;
 import io.raftgraph.engine.runtime.Topology;
+import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.protocol.v1.NodeInfo;
 import io.raftgraph.protocol.v1.Problem;

@@ -1,11 +1,11 @@
 package io.raftgraph.engine.recovery;
 
 import io.raftgraph.engine.runtime.EngineLoop;
-import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.RecoveryPlans;
 import io.raftgraph.engine.runtime.RequestContext;
 import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.runtime.Topology;
+import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.protocol.v1.ErrorCode;
@@ -69,7 +69,7 @@ final class PlanCoordinator {
     SortedMap<Integer, NodeReport> reports = new TreeMap<>();
     callNodes(
         map.getNodesList().stream().map(NodeInfo::getId).toList(),
-        PlanStore.SURVEY,
+        MessageType.SURVEY_NODE,
         ROUND_TIMEOUT_NS,
         output -> output.writeLong(id).writeVarint(metadataNodeId).writeLong(metadataVersion),
         (nodeId, reply) -> reports.put(nodeId, NodeReport.decode(reply)),
@@ -149,11 +149,14 @@ final class PlanCoordinator {
     }
     runPhase(
         plan.getMembersList(),
-        PlanStore.PREPARE,
+        MessageType.PREPARE_PLAN,
         plan,
         () ->
             runPhase(
-                List.of(loop.getNodeId()), PlanStore.START, plan, () -> sendResponse(plan, "")));
+                List.of(loop.getNodeId()),
+                MessageType.START_PLAN,
+                plan,
+                () -> sendResponse(plan, "")));
   }
 
   private void runPhase(

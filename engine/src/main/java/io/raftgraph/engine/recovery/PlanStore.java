@@ -4,9 +4,9 @@ import io.raftgraph.engine.metadata.ControlPlane;
 import io.raftgraph.engine.metadata.MetadataImage;
 import io.raftgraph.engine.runtime.Caller;
 import io.raftgraph.engine.runtime.EngineLoop;
-import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.Platform;
 import io.raftgraph.engine.runtime.RecoveryPlans;
+import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.protocol.v1.ErrorCode;
@@ -30,18 +30,6 @@ import org.slf4j.LoggerFactory;
  * have not started on their coordinators, so of two concurrent requests at most one succeeds.
  */
 final class PlanStore {
-  /**
-   * Request: the survey's id, and a node and version of the newest known metadata. Reply: a {@link
-   * NodeReport}.
-   */
-  static final MessageType SURVEY = new MessageType(151);
-
-  /** Request: the plan. The empty reply follows when it is durable. */
-  static final MessageType PREPARE = new MessageType(152);
-
-  /** Like {@link #PREPARE}. Only the coordinator's own node gets it. */
-  static final MessageType START = new MessageType(153);
-
   private static final Logger LOG = LoggerFactory.getLogger(PlanStore.class);
 
   /** Refuses a delayed call, which its operator may have abandoned. */
@@ -64,11 +52,15 @@ final class PlanStore {
     this.executors = executors;
     storedPlans = PlanFile.PREPARED.readPlans(loop.getNode().getPlatform().getFileSystem());
     executors.forEach(executor -> executor.setStoredPlans(storedPlans));
-    loop.getCalls().register(SURVEY, this::onSurvey);
+    loop.getCalls().register(MessageType.SURVEY_NODE, this::onSurvey);
     loop.getCalls()
-        .register(PREPARE, (caller, request) -> preparePlan(caller, readCurrentPlan(request)));
+        .register(
+            MessageType.PREPARE_PLAN,
+            (caller, request) -> preparePlan(caller, readCurrentPlan(request)));
     loop.getCalls()
-        .register(START, (caller, request) -> startPlan(readCurrentPlan(request), caller::reply));
+        .register(
+            MessageType.START_PLAN,
+            (caller, request) -> startPlan(readCurrentPlan(request), caller::reply));
   }
 
   /** Returns the stored successors of the plan that the node runs. */

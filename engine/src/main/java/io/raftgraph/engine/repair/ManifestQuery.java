@@ -2,6 +2,7 @@ package io.raftgraph.engine.repair;
 
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.ShardCall;
+import io.raftgraph.engine.wire.MessageType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -37,7 +38,7 @@ final class ManifestQuery {
           .callNode(
               peer,
               receiver.shard(),
-              RepairSource.GET_MANIFEST,
+              MessageType.GET_MANIFEST,
               loop.getNowNs() + TIMEOUT_NS,
               ShardCall.of(
                   request -> request.writeVarint(receiver.epoch()).writeVarint(index),

@@ -8,6 +8,7 @@ import io.raftgraph.engine.shard.AppliedState;
 import io.raftgraph.engine.shard.PinnedCheckpoints;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Waiter;
+import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.storage.ShardLog;
 import io.raftgraph.storage.SnapshotFiles;
 import io.raftgraph.storage.SnapshotId;
@@ -129,7 +130,7 @@ final class PinnedFileRestorer {
             .callNode(
                 peer,
                 replica.getShard(),
-                RepairSource.OFFER_PINNED_FILE,
+                MessageType.OFFER_PINNED_FILE,
                 loop.getNowNs() + QUERY_TIMEOUT_NS,
                 ShardCall.of(
                     request -> request.writeVarint(index),
@@ -222,7 +223,7 @@ final class PinnedFileRestorer {
             }
           };
       new SnapshotCopy(
-              replica.getFileTasks(), sources, RepairSource.READ_PINNED_CHUNK, file, listener)
+              replica.getFileTasks(), sources, MessageType.READ_PINNED_CHUNK, file, listener)
           .start(_ -> {});
     }
   }

@@ -2,6 +2,7 @@ package io.raftgraph.engine.repair;
 
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.raft.HistoryEpochs;
 import io.raftgraph.storage.segment.EncodedRecords;
 import java.util.HashMap;
@@ -136,7 +137,7 @@ final class RecordTransfer<T> {
     Function<EncodedRecords, T> decoder = sink.createDecoder();
     sources.fetch(
         new SourceSet.Request<Reply<T>>(
-            RepairSource.READ_RECORDS,
+            MessageType.READ_RECORDS,
             replySizeEstimate,
             request ->
                 request

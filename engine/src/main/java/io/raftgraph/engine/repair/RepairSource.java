@@ -2,12 +2,12 @@ package io.raftgraph.engine.repair;
 
 import io.raftgraph.engine.runtime.Caller;
 import io.raftgraph.engine.runtime.EngineLoop;
-import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.Platform;
 import io.raftgraph.engine.shard.PinnedFiles;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.ReplicaListener;
 import io.raftgraph.engine.shard.Replicas;
+import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.wire.WireReader;
@@ -39,12 +39,6 @@ import org.jspecify.annotations.Nullable;
  * while it recovers or is itself being repaired.
  */
 public final class RepairSource implements ReplicaListener {
-  static final MessageType GET_MANIFEST = new MessageType(120);
-  static final MessageType READ_RECORDS = new MessageType(121, true);
-  static final MessageType READ_SNAPSHOT_CHUNK = new MessageType(122, true);
-  static final MessageType OFFER_PINNED_FILE = new MessageType(185);
-  static final MessageType READ_PINNED_CHUNK = new MessageType(186, true);
-
   /** A request that waits longer is refused, well before it times out. */
   private static final long MAX_QUEUE_TIME_NS = TimeUnit.SECONDS.toNanos(1);
 
@@ -66,11 +60,11 @@ public final class RepairSource implements ReplicaListener {
     this.loop = loop;
     this.fileSystem = loop.getNode().getPlatform().getFileSystem();
     this.budgets = budgets;
-    replicas.registerCallHandler(GET_MANIFEST, this::sendManifest);
-    replicas.registerCallHandler(READ_RECORDS, this::sendRecords);
-    replicas.registerCallHandler(READ_SNAPSHOT_CHUNK, this::sendSnapshotChunk);
-    replicas.registerCallHandler(OFFER_PINNED_FILE, this::offerPinnedFile);
-    replicas.registerCallHandler(READ_PINNED_CHUNK, this::sendPinnedChunk);
+    replicas.registerCallHandler(MessageType.GET_MANIFEST, this::sendManifest);
+    replicas.registerCallHandler(MessageType.READ_RECORDS, this::sendRecords);
+    replicas.registerCallHandler(MessageType.READ_SNAPSHOT_CHUNK, this::sendSnapshotChunk);
+    replicas.registerCallHandler(MessageType.OFFER_PINNED_FILE, this::offerPinnedFile);
+    replicas.registerCallHandler(MessageType.READ_PINNED_CHUNK, this::sendPinnedChunk);
     replicas.addListener(this);
     loop.scheduleRepeating(
         TimeUnit.SECONDS.toNanos(1),

@@ -1,7 +1,7 @@
 package io.raftgraph.engine.repair;
 
-import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.shard.FileTasks;
+import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.storage.file.CorruptFileException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;

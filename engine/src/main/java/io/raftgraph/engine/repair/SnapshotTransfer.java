@@ -3,6 +3,7 @@ package io.raftgraph.engine.repair;
 import io.raftgraph.engine.runtime.Platform;
 import io.raftgraph.engine.shard.AppliedState;
 import io.raftgraph.engine.shard.PinnedCheckpoints;
+import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.storage.ShardLog;
 import java.util.Optional;
 import java.util.concurrent.Executor;
@@ -63,7 +64,7 @@ final class SnapshotTransfer implements SnapshotCopy.Listener {
 
   /** {@code onResumed} is told the bytes that an earlier attempt has already copied. */
   void start(LongConsumer onResumed) {
-    new SnapshotCopy(receiver.tasks(), sources, RepairSource.READ_SNAPSHOT_CHUNK, file, this)
+    new SnapshotCopy(receiver.tasks(), sources, MessageType.READ_SNAPSHOT_CHUNK, file, this)
         .start(
             missingChunks ->
                 onResumed.accept(

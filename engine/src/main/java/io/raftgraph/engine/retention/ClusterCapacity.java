@@ -1,9 +1,9 @@
 package io.raftgraph.engine.retention;
 
 import io.raftgraph.engine.runtime.EngineLoop;
-import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.engine.shard.ElectionSpaceCheck;
+import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
@@ -25,7 +25,6 @@ import org.jspecify.annotations.Nullable;
  * reporting is ignored.
  */
 public final class ClusterCapacity implements ElectionSpaceCheck {
-  private static final MessageType DISK_REPORT = MessageType.createUnprobed(124);
   private static final long REPORT_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
   private static final long REPORT_LIFETIME_NS = 3 * REPORT_INTERVAL_NS;
   private static final long CHECK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -59,7 +58,8 @@ public final class ClusterCapacity implements ElectionSpaceCheck {
           }
         });
     if (loop.getIndex() == 0) {
-      loop.getMessenger().register(DISK_REPORT, (nodeId, _, _, body) -> onReport(nodeId, body));
+      loop.getMessenger()
+          .register(MessageType.DISK_REPORT, (nodeId, _, _, body) -> onReport(nodeId, body));
       loop.scheduleRepeating(CHECK_INTERVAL_NS, this::sendReportIfDue);
     }
   }
@@ -195,7 +195,7 @@ public final class ClusterCapacity implements ElectionSpaceCheck {
       if (node.getId() != loop.getNodeId()
           && (isFull || hasReportedFull || shardPeers.get(node.getId()))) {
         loop.getMessenger()
-            .sendToLoop(node.getId(), 0, DISK_REPORT)
+            .sendToLoop(node.getId(), 0, MessageType.DISK_REPORT)
             .writeBoolean(localDisk.isFull())
             .writeBoolean(localDisk.isExhausted())
             .writeVarint(localDisk.getSpareBytes() / hostReplicaCount)

@@ -1,6 +1,7 @@
 package io.raftgraph.engine.retention;
 
 import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.engine.wire.SystemKeys;
 import io.raftgraph.graph.state.SystemValue;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
@@ -10,14 +11,6 @@ import io.raftgraph.protocol.wire.WireWriter;
  * once the disk is at its reserve. Only for a writable leader.
  */
 final class DeferredBytes {
-  private static final String KEY_PREFIX = "retention/deferred/";
-
-  /**
-   * Holds a count that has lowered the limit in a leader's memory, and the floor's sequence at that
-   * time. The entry that moves the floor thus also invalidates the count.
-   */
-  private static final String PENDING_KEY_PREFIX = "retention/pending/";
-
   private DeferredBytes() {}
 
   /** Calls {@link AutoSizeLimit#updateLimit} with the counts of {@code nodeId}, and stores them. */
@@ -47,7 +40,8 @@ final class DeferredBytes {
   }
 
   static long readCount(Replica leader, int nodeId) {
-    SystemValue value = leader.getEvaluator().getSystemValue(KEY_PREFIX + nodeId);
+    SystemValue value =
+        leader.getEvaluator().getSystemValue(SystemKeys.DEFERRED_BYTES_PREFIX + nodeId);
     return value == null ? 0 : new WireReader(value.bytes()).readLong();
   }
 
@@ -56,13 +50,14 @@ final class DeferredBytes {
       leader
           .getEvaluator()
           .setSystemValue(
-              KEY_PREFIX + nodeId,
+              SystemKeys.DEFERRED_BYTES_PREFIX + nodeId,
               byteCount == 0 ? null : new WireWriter().writeLong(byteCount).toByteArray());
     }
   }
 
   private static long readPendingCount(Replica leader, int nodeId) {
-    SystemValue value = leader.getEvaluator().getSystemValue(PENDING_KEY_PREFIX + nodeId);
+    SystemValue value =
+        leader.getEvaluator().getSystemValue(SystemKeys.PENDING_BYTES_PREFIX + nodeId);
     if (value == null) {
       return 0;
     }
@@ -77,12 +72,13 @@ final class DeferredBytes {
       leader
           .getEvaluator()
           .setSystemValue(
-              PENDING_KEY_PREFIX + nodeId, byteCount == 0 ? null : output.toByteArray());
+              SystemKeys.PENDING_BYTES_PREFIX + nodeId,
+              byteCount == 0 ? null : output.toByteArray());
     }
   }
 
   private static long getFloorSequence(Replica leader) {
-    return RetentionFloor.decode(leader.getEvaluator().getSystemValue(RetentionFloor.KEY))
+    return RetentionFloor.decode(leader.getEvaluator().getSystemValue(SystemKeys.RETENTION_FLOOR))
         .sequence();
   }
 }

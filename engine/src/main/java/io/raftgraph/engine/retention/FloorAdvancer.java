@@ -4,6 +4,7 @@ import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.shard.PinnedCheckpoints;
 import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.engine.wire.SystemKeys;
 import io.raftgraph.graph.log.EntryReader;
 import io.raftgraph.graph.state.SystemValue;
 import io.raftgraph.protocol.v1.RetentionPolicy;
@@ -28,9 +29,6 @@ final class FloorAdvancer {
 
   /** A pin's value starts with the first index that it needs and its expiry in cluster time. */
   private static final String PIN_PREFIX = "pin/";
-
-  /** Holds a deletion time that follows all entries whose logged time may be too early. */
-  private static final String UNRELIABLE_TIMES_KEY = "retention/unreliable-times";
 
   /** Bounds how often that value is logged, and by how much it delays expiry. */
   private static final int UNRELIABLE_UPDATES_PER_RETENTION_TIME = 100;
@@ -85,7 +83,8 @@ final class FloorAdvancer {
   void logUnreliableTimes() {
     if (clock.mayBeBehind() && replica.isWritable()) {
       long limitMs = clock.getDeletionLimitMs();
-      if (limitMs > decodeTimeMs(replica.getEvaluator().getSystemValue(UNRELIABLE_TIMES_KEY))) {
+      if (limitMs
+          > decodeTimeMs(replica.getEvaluator().getSystemValue(SystemKeys.UNRELIABLE_TIMES))) {
         long marginMs =
             Math.clamp(
                 policies.getPolicy().getTimeMs() / UNRELIABLE_UPDATES_PER_RETENTION_TIME,
@@ -94,7 +93,8 @@ final class FloorAdvancer {
         replica
             .getEvaluator()
             .setSystemValue(
-                UNRELIABLE_TIMES_KEY, new WireWriter().writeLong(limitMs + marginMs).toByteArray());
+                SystemKeys.UNRELIABLE_TIMES,
+                new WireWriter().writeLong(limitMs + marginMs).toByteArray());
       }
     }
   }
@@ -114,7 +114,7 @@ final class FloorAdvancer {
     for (Map.Entry<String, SystemValue> pin : pins.entrySet()) {
       WireReader input = new WireReader(pin.getValue().bytes());
       long index = input.readLong();
-      if (input.readLong() > timeMs || pin.getKey().startsWith(PinnedCheckpoints.KEY_PREFIX)) {
+      if (input.readLong() > timeMs || pin.getKey().startsWith(SystemKeys.SNAPSHOT_PIN_PREFIX)) {
         pinnedIndex = Math.min(pinnedIndex, index);
       }
     }
@@ -160,7 +160,7 @@ final class FloorAdvancer {
     long deletionTimeMs = clock.getDeletionTimeMs();
     long expiredIndex = ages.getExpiredIndex();
     long reliableIndex = ages.findLastReliableIndex();
-    long minTimeMs = decodeTimeMs(replica.getState().getSystemValue(UNRELIABLE_TIMES_KEY));
+    long minTimeMs = decodeTimeMs(replica.getState().getSystemValue(SystemKeys.UNRELIABLE_TIMES));
     searchFloor(
         replica,
         position ->
@@ -179,7 +179,7 @@ final class FloorAdvancer {
               confirmedPolicy -> {
                 isSearching = false;
                 if (confirmedPolicy.equals(policy) && canLogFloor(floor, timeMs)) {
-                  replica.getEvaluator().setSystemValue(RetentionFloor.KEY, floor.encode());
+                  replica.getEvaluator().setSystemValue(SystemKeys.RETENTION_FLOOR, floor.encode());
                 }
               },
               () -> isSearching = false);
@@ -194,7 +194,7 @@ final class FloorAdvancer {
    */
   void skipEntriesWithoutChanges(long index, long sequence) {
     RetentionFloor current =
-        RetentionFloor.decode(replica.getEvaluator().getSystemValue(RetentionFloor.KEY));
+        RetentionFloor.decode(replica.getEvaluator().getSystemValue(SystemKeys.RETENTION_FLOOR));
     if (sequence == current.sequence()
         && index > current.index()
         && index
@@ -202,7 +202,7 @@ final class FloorAdvancer {
       replica
           .getEvaluator()
           .setSystemValue(
-              RetentionFloor.KEY,
+              SystemKeys.RETENTION_FLOOR,
               new RetentionFloor(index, sequence, current.expiredTimeMs()).encode());
     }
   }
@@ -304,7 +304,7 @@ final class FloorAdvancer {
   /** A new floor is itself an entry, so an idle shard stops once no change or segment expires. */
   private boolean isWorthLogging(RetentionFloor floor) {
     RetentionFloor current =
-        RetentionFloor.decode(replica.getEvaluator().getSystemValue(RetentionFloor.KEY));
+        RetentionFloor.decode(replica.getEvaluator().getSystemValue(SystemKeys.RETENTION_FLOOR));
     return floor.sequence() > current.sequence()
         || log.getSegmentRanges().stream()
             .anyMatch(

@@ -1,9 +1,10 @@
 package io.raftgraph.engine.retention;
 
 import io.raftgraph.engine.runtime.EngineLoop;
-import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
+import io.raftgraph.engine.wire.MessageType;
+import io.raftgraph.engine.wire.SystemKeys;
 import io.raftgraph.graph.state.Evaluator;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.raft.Configuration;
@@ -19,16 +20,14 @@ import org.slf4j.LoggerFactory;
 public final class HistoryLosses {
   private static final Logger LOG = LoggerFactory.getLogger(HistoryLosses.class);
 
-  /** The body is the reporter's term, its configuration's index and the new floor. */
-  private static final MessageType LOSS_REPORT = new MessageType(125);
-
   private final EngineLoop loop;
   private final Replicas replicas;
 
   public HistoryLosses(EngineLoop loop, Replicas replicas) {
     this.replicas = replicas;
     this.loop = loop;
-    loop.getMessenger().register(LOSS_REPORT, (_, _, shard, body) -> raiseFloor(shard, body));
+    loop.getMessenger()
+        .register(MessageType.LOSS_REPORT, (_, _, shard, body) -> raiseFloor(shard, body));
   }
 
   /** Tells the leader that no member holds the entry {@code index}. The report may be lost. */
@@ -45,7 +44,7 @@ public final class HistoryLosses {
         position -> position.index() <= index,
         floor ->
             loop.getMessenger()
-                .sendToShard(leaderId, replica.getShard(), LOSS_REPORT)
+                .sendToShard(leaderId, replica.getShard(), MessageType.LOSS_REPORT)
                 .writeVarint(term)
                 .writeVarint(configurationIndex)
                 .writeVarint(floor.index())
@@ -69,13 +68,13 @@ public final class HistoryLosses {
     }
     Evaluator evaluator = leader.getEvaluator();
     if (floor.index()
-        > RetentionFloor.decode(evaluator.getSystemValue(RetentionFloor.KEY)).index()) {
+        > RetentionFloor.decode(evaluator.getSystemValue(SystemKeys.RETENTION_FLOOR)).index()) {
       LOG.warn(
           "No replica of shard {} holds entry {}; tokens before it expire",
           shard,
           floor.index() - 1);
       loop.getMeterRegistry().counter("raftgraph.retention.history.losses").increment();
-      evaluator.setSystemValue(RetentionFloor.KEY, floor.encode());
+      evaluator.setSystemValue(SystemKeys.RETENTION_FLOOR, floor.encode());
     }
   }
 }

@@ -7,6 +7,7 @@ import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.shard.TaskGuard;
 import io.raftgraph.engine.shard.Waiter;
+import io.raftgraph.engine.wire.SystemKeys;
 import io.raftgraph.graph.state.ShardState;
 import io.raftgraph.graph.state.SystemValue;
 import io.raftgraph.graph.store.FrozenGraph;
@@ -22,9 +23,6 @@ import java.util.concurrent.TimeUnit;
  * due when retention expires a change that the last scan did not include.
  */
 final class PropertyNameCleaner {
-  /** Holds the sequence of the first change after the last scan. */
-  private static final String SCANNED_KEY = "dictionary/scanned";
-
   private static final long POLL_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
   private static final long STEP_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(10);
 
@@ -51,7 +49,7 @@ final class PropertyNameCleaner {
     if (isClosed || isScanning || loop.getNowNs() < nextScanNs) {
       return;
     }
-    SystemValue scanned = leader.getEvaluator().getSystemValue(SCANNED_KEY);
+    SystemValue scanned = leader.getEvaluator().getSystemValue(SystemKeys.SCANNED_PROPERTY_NAMES);
     long unscannedSequence = scanned == null ? 1 : new WireReader(scanned.bytes()).readVarint();
     if (unscannedSequence < RetentionFloor.read(leader.getState()).sequence()) {
       createGuard().runStep(this::startScan);
@@ -100,7 +98,9 @@ final class PropertyNameCleaner {
     isScanning = false;
     leader
         .getEvaluator()
-        .setSystemValue(SCANNED_KEY, new WireWriter().writeVarint(nextSequence).toByteArray());
+        .setSystemValue(
+            SystemKeys.SCANNED_PROPERTY_NAMES,
+            new WireWriter().writeVarint(nextSequence).toByteArray());
     if (!unusedIds.isEmpty()) {
       leader
           .getEvaluator()

@@ -1,6 +1,7 @@
 package io.raftgraph.engine.retention;
 
 import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.engine.wire.SystemKeys;
 import io.raftgraph.graph.state.ShardState;
 import io.raftgraph.graph.state.SystemValue;
 import io.raftgraph.protocol.wire.WireReader;
@@ -15,10 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param expiredTimeMs no earlier change has a later commit time
  */
 public record RetentionFloor(long index, long sequence, long expiredTimeMs) {
-  public static final String KEY = "retention/floor";
-
   public static RetentionFloor read(ShardState state) {
-    return decode(state.getSystemValue(KEY));
+    return decode(state.getSystemValue(SystemKeys.RETENTION_FLOOR));
   }
 
   /** Returns whether the log of {@code replica} starts after the floor, as after a repair. */

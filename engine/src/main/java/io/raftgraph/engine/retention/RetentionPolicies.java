@@ -1,15 +1,15 @@
 package io.raftgraph.engine.retention;
 
 import io.raftgraph.engine.metadata.DeletionPolicy;
-import io.raftgraph.engine.metadata.MetadataKeys;
 import io.raftgraph.engine.metadata.MetadataStore;
 import io.raftgraph.engine.metadata.SuspendedRetention;
 import io.raftgraph.engine.runtime.EngineLoop;
-import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.RequestContext;
 import io.raftgraph.engine.runtime.Settings;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
+import io.raftgraph.engine.wire.MessageType;
+import io.raftgraph.engine.wire.SystemKeys;
 import io.raftgraph.graph.state.SystemValue;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.RetentionPolicy;
@@ -22,9 +22,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One loop's view of the cluster's retention policy: the node settings and their live override. */
 public final class RetentionPolicies {
-  private static final String KEY = MetadataKeys.RETENTION_POLICY;
-  private static final MessageType INVALIDATE_POLICY = new MessageType(172);
-
   private static final RetentionPolicy SUSPENDED_POLICY =
       RetentionPolicy.newBuilder()
           .setTimeMs(TimeUnit.DAYS.toMillis(36_500))
@@ -36,7 +33,13 @@ public final class RetentionPolicies {
   private final DeletionPolicy storedPolicy;
 
   RetentionPolicies(EngineLoop loop, Replicas replicas, MetadataStore metadata) {
-    storedPolicy = new DeletionPolicy(loop, replicas, metadata, KEY, INVALIDATE_POLICY);
+    storedPolicy =
+        new DeletionPolicy(
+            loop,
+            replicas,
+            metadata,
+            SystemKeys.RETENTION_POLICY,
+            MessageType.INVALIDATE_RETENTION_POLICY);
     settings = loop.getSettings();
     this.metadata = metadata;
     loop.getEndpoints().register(UpdateRetentionRequest.class, this::update);
@@ -44,14 +47,16 @@ public final class RetentionPolicies {
 
   /** Returns the policy in this node's cache, which may lag. */
   public RetentionPolicy getPolicy() {
-    return resolvePolicy(metadata.get(KEY));
+    return resolvePolicy(metadata.get(SystemKeys.RETENTION_POLICY));
   }
 
   /** See {@link DeletionPolicy#confirmValues}. */
   void confirmPolicy(
       Replica leader, Consumer<RetentionPolicy> onConfirmed, Runnable onUnconfirmed) {
     storedPolicy.confirmValues(
-        leader, values -> onConfirmed.accept(resolvePolicy(values.get(KEY))), onUnconfirmed);
+        leader,
+        values -> onConfirmed.accept(resolvePolicy(values.get(SystemKeys.RETENTION_POLICY))),
+        onUnconfirmed);
   }
 
   private RetentionPolicy resolvePolicy(@Nullable SystemValue stored) {
@@ -80,7 +85,8 @@ public final class RetentionPolicies {
       return;
     }
     storedPolicy.readValues(
-        values -> replaceOverride(values.get(KEY), request, context), context::fail);
+        values -> replaceOverride(values.get(SystemKeys.RETENTION_POLICY), request, context),
+        context::fail);
   }
 
   private void replaceOverride(
@@ -94,7 +100,7 @@ public final class RetentionPolicies {
             .mergeFrom(request.getPolicy())
             .build();
     storedPolicy.storeValue(
-        KEY,
+        SystemKeys.RETENTION_POLICY,
         stored,
         new WireWriter().writeMessage(override).toByteArray(),
         () -> {},

@@ -3,11 +3,11 @@ package io.raftgraph.engine.retention;
 import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.engine.metadata.ControlPlane;
 import io.raftgraph.engine.runtime.EngineLoop;
-import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.Node;
 import io.raftgraph.engine.shard.NodeReplicas;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.ReplicaListener;
+import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.protocol.v1.RetentionPolicy;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.raft.Entry;
@@ -81,11 +81,11 @@ public final class RetentionService implements ReplicaListener {
       PropertyNameCleaner.install(loop, replicas.get(loop));
       replicas.get(loop).addListener(service);
       service.registerLeaderRequest(
-          SegmentCleaner.FLOOR_REQUEST,
+          MessageType.FLOOR_REQUEST,
           (leader, body) ->
               leader.advancer().skipEntriesWithoutChanges(body.readVarint(), body.readVarint()));
       service.registerLeaderRequest(
-          SegmentCleaner.CHECKPOINT_REQUEST,
+          MessageType.CHECKPOINT_REQUEST,
           (leader, body) -> leader.cleaner().logCheckpoint(body.readVarint()));
       loop.scheduleRepeating(INTERVAL_NS, service::applyPolicy);
     }

@@ -1,7 +1,7 @@
 package io.raftgraph.engine.retention;
 
-import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.raft.Configuration;
 import io.raftgraph.storage.segment.LogPosition;
@@ -19,12 +19,6 @@ import org.jspecify.annotations.Nullable;
  * the checkpoint that it needs. It repeats a request until that has taken effect.
  */
 final class SegmentCleaner {
-  /** Holds the sender's term, and the index and sequence of a floor that expires no change. */
-  static final MessageType FLOOR_REQUEST = new MessageType(173);
-
-  /** Holds the sender's term, and the index that a checkpoint must include. */
-  static final MessageType CHECKPOINT_REQUEST = new MessageType(174);
-
   /** Checkpoints that only serve retention write at most this much per shard on average. */
   private static final long CHECKPOINT_BYTES_PER_SECOND = 256 << 10;
 
@@ -137,7 +131,8 @@ final class SegmentCleaner {
           _ -> isBusy = false);
     } else if (next.sequence() == floor.sequence()) {
       sendToLeader(
-          FLOOR_REQUEST, body -> body.writeVarint(next.index()).writeVarint(next.sequence()));
+          MessageType.FLOOR_REQUEST,
+          body -> body.writeVarint(next.index()).writeVarint(next.sequence()));
     }
   }
 
@@ -145,7 +140,7 @@ final class SegmentCleaner {
     long nowNs = replica.getLoop().getNowNs();
     blockedSinceNs = Math.min(blockedSinceNs, nowNs);
     if (isUrgent || nowNs - blockedSinceNs >= getCheckpointDelayNs(replica)) {
-      sendToLeader(CHECKPOINT_REQUEST, body -> body.writeVarint(neededIndex));
+      sendToLeader(MessageType.CHECKPOINT_REQUEST, body -> body.writeVarint(neededIndex));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.raftgraph.engine.runtime;
 
+import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
@@ -20,7 +21,7 @@ public final class Caller {
   private final int shard;
   private final long callId;
   private final int attempt;
-  private final MessageType replyType;
+  private final boolean isBulk;
 
   Caller(
       EngineLoop loop,
@@ -29,14 +30,14 @@ public final class Caller {
       int shard,
       long callId,
       int attempt,
-      MessageType replyType) {
+      boolean isBulk) {
     this.loop = loop;
     this.nodeId = nodeId;
     this.loopIndex = loopIndex;
     this.shard = shard;
     this.callId = callId;
     this.attempt = attempt;
-    this.replyType = replyType;
+    this.isBulk = isBulk;
   }
 
   public int getNodeId() {
@@ -54,7 +55,7 @@ public final class Caller {
 
   /** Like {@link #reply}, on the connection for file transfers. */
   public WireWriter replyOnBulkLink() {
-    return beginAnswer(REPLIED, MessageType.BULK_REPLY);
+    return beginAnswer(REPLIED, true);
   }
 
   public void fail(ErrorDetail error) {
@@ -92,12 +93,12 @@ public final class Caller {
   }
 
   private WireWriter beginAnswer(int status) {
-    return beginAnswer(status, replyType);
+    return beginAnswer(status, isBulk);
   }
 
-  private WireWriter beginAnswer(int status, MessageType type) {
+  private WireWriter beginAnswer(int status, boolean usesBulkLink) {
     return loop.getMessenger()
-        .sendToLoop(nodeId, loopIndex, type)
+        .send(nodeId, ~loopIndex, MessageType.REPLY, usesBulkLink)
         .writeLong(callId)
         .writeVarint(attempt)
         .writeByte(status);

@@ -1,6 +1,7 @@
 package io.raftgraph.engine.runtime;
 
 import io.micrometer.core.instrument.Counter;
+import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.ArrayDeque;
@@ -19,7 +20,6 @@ import org.jspecify.annotations.Nullable;
  * before the loop's next {@code send}.
  */
 public final class Messenger {
-
   /** As a target loop: the loop that receives the batch, which saves a hand-off. */
   public static final int ANY_LOOP = Short.MAX_VALUE;
 
@@ -41,7 +41,7 @@ public final class Messenger {
   private final Node node;
   private final int nodeId;
   private final int loopIndex;
-  private final @Nullable MessageHandler[] handlers = new MessageHandler[256];
+  private final @Nullable MessageHandler[] handlers = new MessageHandler[MessageType.ID_LIMIT];
   private final Int2ObjectHashMap<MessageBatch> batches = new Int2ObjectHashMap<>();
   private final ArrayDeque<MessageBatch> pendingNodeBatches = new ArrayDeque<>();
   private final List<MessageBatch> pendingLoopBatches = new ArrayList<>();
@@ -88,15 +88,16 @@ public final class Messenger {
 
   /** Starts a message to the loop of {@code targetNode} that owns {@code shard}. */
   public WireWriter sendToShard(int targetNode, int shard, MessageType type) {
-    return send(targetNode, shard, type);
+    return send(targetNode, shard, type, type.isBulk());
   }
 
   /** Starts a message to loop {@code targetLoop} of {@code targetNode}. Every node has a loop 0. */
   public WireWriter sendToLoop(int targetNode, int targetLoop, MessageType type) {
-    return send(targetNode, ~targetLoop, type);
+    return send(targetNode, ~targetLoop, type, type.isBulk());
   }
 
-  private WireWriter send(int targetNode, int address, MessageType type) {
+  /** Starts a message to {@code address}: a shard, or the complement of a loop index. */
+  WireWriter send(int targetNode, int address, MessageType type, boolean isBulk) {
     int header = MessageBatch.encodeHeader(type.id(), loopIndex, address);
     if (targetNode == nodeId) {
       int targetLoop = resolveLoop(address);
@@ -107,7 +108,7 @@ public final class Messenger {
     if (type.triggersProbe()) {
       node.getPeerHealth().recordTraffic(targetNode);
     }
-    MessageBatch batch = getBatch(targetNode, -1, type.isBulk());
+    MessageBatch batch = getBatch(targetNode, -1, isBulk);
     if (batch.size() == 0) {
       writeStamp(batch);
     }

@@ -2,6 +2,7 @@ package io.raftgraph.engine.runtime;
 
 import io.micrometer.core.instrument.Gauge;
 import io.raftgraph.engine.runtime.PeerHealth.State;
+import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.protocol.v1.NodeInfo;
 import io.raftgraph.protocol.wire.WireReader;
 import java.util.BitSet;

@@ -1,5 +1,6 @@
 package io.raftgraph.engine.runtime;
 
+import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.protocol.v1.ClusterMap;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -11,8 +12,6 @@ import org.slf4j.LoggerFactory;
  */
 final class RelaySelector {
   private static final Logger LOG = LoggerFactory.getLogger(RelaySelector.class);
-  private static final MessageType PATH_PROBE = new MessageType(8);
-  private static final MessageType PATH_REPLY = new MessageType(9);
   private static final long PROBE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
   /** A node that has just started or joined can need a relay for less than this. */
@@ -29,14 +28,15 @@ final class RelaySelector {
     routes.registerHandlers(loop);
     loop.getMessenger()
         .register(
-            PATH_PROBE,
+            MessageType.PATH_PROBE,
             (peerId, _, _, body) -> {
               // This node's route to the peer may need a relay too, which only its own probes show.
               health.recordTraffic(peerId);
-              sendOnPath(PATH_REPLY, peerId, body.readVarint32());
+              sendOnPath(MessageType.PATH_REPLY, peerId, body.readVarint32());
             });
     loop.getMessenger()
-        .register(PATH_REPLY, (peerId, _, _, body) -> onReply(peerId, body.readVarint32()));
+        .register(
+            MessageType.PATH_REPLY, (peerId, _, _, body) -> onReply(peerId, body.readVarint32()));
   }
 
   boolean hasRelay(PeerRecord peer) {
@@ -51,10 +51,10 @@ final class RelaySelector {
     }
     peer.pathProbeTimeNs = loop.getNowNs();
     if (hasRelay(peer)) {
-      sendOnPath(PATH_PROBE, peer.nodeId, Topology.NO_NODE);
+      sendOnPath(MessageType.PATH_PROBE, peer.nodeId, Topology.NO_NODE);
     }
     if (isPresentPathBroken) {
-      sendOnPath(PATH_PROBE, peer.nodeId, chooseRelay(peer.nodeId));
+      sendOnPath(MessageType.PATH_PROBE, peer.nodeId, chooseRelay(peer.nodeId));
     } else if (loop.getNowNs() >= peer.relayWarningTimeNs) {
       peer.relayWarningTimeNs = Long.MAX_VALUE;
       LOG.warn(

@@ -1,5 +1,6 @@
 package io.raftgraph.engine.runtime;
 
+import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.HashMap;
@@ -12,9 +13,6 @@ import java.util.function.Consumer;
  * relay the edges between their shards would wait until the link heals. Thread-safe.
  */
 public final class Routes {
-  private static final MessageType FORWARD = new MessageType(6);
-  private static final MessageType FORWARDED = new MessageType(7);
-
   private final Platform platform;
 
   /** Immutable, and empty unless a link is broken. */
@@ -24,7 +22,9 @@ public final class Routes {
    * Returns whether a message with {@code typeId} may hold a call, and so must arrive at most once.
    */
   public static boolean mayHoldCall(int typeId) {
-    return typeId == MessageType.CALL.id() || typeId == FORWARD.id() || typeId == FORWARDED.id();
+    return typeId == MessageType.CALL.id()
+        || typeId == MessageType.RELAY_FORWARD.id()
+        || typeId == MessageType.RELAY_FORWARDED.id();
   }
 
   Routes(Platform platform) {
@@ -35,15 +35,15 @@ public final class Routes {
   void registerHandlers(EngineLoop loop) {
     Messenger messenger = loop.getMessenger();
     messenger.register(
-        FORWARD,
+        MessageType.RELAY_FORWARD,
         (originId, _, _, body) -> {
           int targetId = body.readVarint32();
           boolean isBulk = body.readBoolean();
-          byte[] batch = wrapBatch(FORWARDED, originId, isBulk, body);
+          byte[] batch = wrapBatch(MessageType.RELAY_FORWARDED, originId, isBulk, body);
           platform.send(loop.getIndex(), targetId, isBulk, batch, batch.length);
         });
     messenger.register(
-        FORWARDED,
+        MessageType.RELAY_FORWARDED,
         (_, _, _, body) -> {
           int originId = body.readVarint32();
           body.readBoolean();
@@ -84,7 +84,8 @@ public final class Routes {
    */
   private void sendToRelay(
       int relayId, int loopIndex, int nodeId, boolean isBulk, byte[] batch, int length) {
-    byte[] wrapped = wrapBatch(FORWARD, nodeId, isBulk, new WireReader(batch, 0, length));
+    byte[] wrapped =
+        wrapBatch(MessageType.RELAY_FORWARD, nodeId, isBulk, new WireReader(batch, 0, length));
     platform.send(loopIndex, relayId, isBulk, wrapped, wrapped.length);
   }
 

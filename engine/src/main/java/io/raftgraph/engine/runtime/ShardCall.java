@@ -1,5 +1,6 @@
 package io.raftgraph.engine.runtime;
 
+import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;

@@ -1,5 +1,6 @@
 package io.raftgraph.engine.runtime;
 
+import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ErrorCode;
@@ -25,7 +26,7 @@ public final class ShardCalls {
    */
   private static final long NO_QUORUM_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
 
-  private record Registration(CallHandler handler, MessageType replyType) {}
+  private record Registration(CallHandler handler, boolean isBulk) {}
 
   /** A period in which each leader call to a shard was redirected. */
   private static final class Outage {
@@ -35,7 +36,7 @@ public final class ShardCalls {
 
   private final EngineLoop loop;
   private final Topology topology;
-  private final @Nullable Registration[] registrations = new Registration[256];
+  private final @Nullable Registration[] registrations = new Registration[MessageType.ID_LIMIT];
   private final PendingCalls pendingCalls;
   private final @Nullable Outage[] outages;
 
@@ -73,8 +74,7 @@ public final class ShardCalls {
     if (registrations[type.id()] != null) {
       throw new IllegalStateException("call type " + type.id() + " already has a handler");
     }
-    registrations[type.id()] =
-        new Registration(handler, type.isBulk() ? MessageType.BULK_REPLY : MessageType.REPLY);
+    registrations[type.id()] = new Registration(handler, type.isBulk());
   }
 
   public void callLeader(int shard, MessageType type, long deadlineNs, ShardCall call) {
@@ -159,10 +159,7 @@ public final class ShardCalls {
     call.unansweredCount++;
     call.writeRequest(
         loop.getMessenger()
-            .sendToShard(
-                call.nodeId,
-                call.shard,
-                call.type.isBulk() ? MessageType.BULK_CALL : MessageType.CALL)
+            .send(call.nodeId, call.shard, MessageType.CALL, call.type.isBulk())
             .writeLong(call.id)
             .writeVarint(call.attemptCount)
             .writeByte(call.type.id()));
@@ -205,7 +202,7 @@ public final class ShardCalls {
       return;
     }
     Caller caller =
-        new Caller(loop, senderNode, senderLoop, shard, callId, attempt, registration.replyType());
+        new Caller(loop, senderNode, senderLoop, shard, callId, attempt, registration.isBulk());
     loop.markActive();
     try {
       registration.handler().onCall(caller, body);

@@ -3,6 +3,7 @@ package io.raftgraph.engine.schema;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.RequestContext;
 import io.raftgraph.engine.shard.SystemValueCalls;
+import io.raftgraph.engine.wire.SystemKeys;
 import io.raftgraph.graph.mutation.FieldChecks;
 import io.raftgraph.graph.schema.CompiledSchema;
 import io.raftgraph.graph.schema.SchemaState;
@@ -101,7 +102,7 @@ final class ApplyOperation {
     SystemValueCalls.compareAndSet(
         loop,
         loop.getTopology().getMetadataShard(),
-        SchemaCache.KEY,
+        SystemKeys.SCHEMA_STATE,
         previous.valueVersion(),
         next.encode(new WireWriter()).toByteArray(),
         loop.getNowNs() + STORE_TIMEOUT_NS,

@@ -1,8 +1,8 @@
 package io.raftgraph.engine.schema;
 
 import io.raftgraph.engine.runtime.EngineLoop;
-import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.ShardCall;
+import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.graph.schema.SchemaState;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
@@ -92,7 +92,7 @@ final class Rollout {
   private void installInShard(int shard) {
     callShard(
         shard,
-        ShardSchemaHandler.INSTALL,
+        MessageType.INSTALL_SCHEMA,
         state::encode,
         reply -> {
           shardEpochs[shard] = reply.readVarint32();
@@ -109,7 +109,7 @@ final class Rollout {
       loop.getCalls()
           .callAnyLoop(
               node.getId(),
-              SchemaCache.ANNOUNCE,
+              MessageType.ANNOUNCE_SCHEMA,
               loop.getNowNs() + ANNOUNCE_TIMEOUT_NS,
               ShardCall.of(state::encode, _ -> completeStep(), _ -> completeStep()));
     }
@@ -127,7 +127,7 @@ final class Rollout {
   private void scanPage(int shard, byte[] position) {
     callShard(
         shard,
-        ValidationPage.SCAN,
+        MessageType.VALIDATE_SCHEMA_PAGE,
         request -> writeRevision(shard, request).writeBytes(position),
         reply -> {
           byte[] nextPosition = reply.readBytes();
@@ -143,7 +143,7 @@ final class Rollout {
   private void prepareShard(int shard) {
     callShard(
         shard,
-        ShardSchemaHandler.PREPARE,
+        MessageType.PREPARE_SCHEMA,
         request -> writeRevision(shard, request),
         reply -> {
           violations.addAll(SchemaProgress.readViolations(reply));

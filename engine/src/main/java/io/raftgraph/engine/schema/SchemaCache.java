@@ -2,7 +2,8 @@ package io.raftgraph.engine.schema;
 
 import io.raftgraph.engine.metadata.MetadataStore;
 import io.raftgraph.engine.runtime.EngineLoop;
-import io.raftgraph.engine.runtime.MessageType;
+import io.raftgraph.engine.wire.MessageType;
+import io.raftgraph.engine.wire.SystemKeys;
 import io.raftgraph.graph.schema.SchemaState;
 import io.raftgraph.graph.state.SystemValue;
 import io.raftgraph.protocol.wire.WireReader;
@@ -12,20 +13,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The newest committed {@link SchemaState} that a node has heard of. Thread-safe. */
 final class SchemaCache {
-  /** The key of the {@link SchemaState} in the metadata group. */
-  static final String KEY = "schema/state";
-
-  /** Request: a committed {@link SchemaState}. */
-  static final MessageType ANNOUNCE = new MessageType(200);
-
   private final AtomicReference<SchemaState> state = new AtomicReference<>(SchemaState.INITIAL);
 
   /** The last decoded value of the metadata cache. Owned by the loop of that cache. */
   private byte[] storedBytes = new byte[0];
 
   SchemaCache(MetadataStore metadata) {
-    onValueCached(metadata.get(KEY));
-    metadata.addListener(() -> onValueCached(metadata.get(KEY)));
+    onValueCached(metadata.get(SystemKeys.SCHEMA_STATE));
+    metadata.addListener(() -> onValueCached(metadata.get(SystemKeys.SCHEMA_STATE)));
   }
 
   static SchemaState decodeState(@Nullable SystemValue value) {
@@ -35,7 +30,7 @@ final class SchemaCache {
   void install(EngineLoop loop) {
     loop.getCalls()
         .register(
-            ANNOUNCE,
+            MessageType.ANNOUNCE_SCHEMA,
             (caller, request) -> {
               offerState(SchemaState.decode(request));
               caller.reply();

@@ -5,6 +5,8 @@ import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.ReplicaListener;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.shard.Waiter;
+import io.raftgraph.engine.wire.MessageType;
+import io.raftgraph.engine.wire.SystemKeys;
 import io.raftgraph.graph.schema.CompiledSchema;
 import io.raftgraph.graph.schema.SchemaState;
 import io.raftgraph.graph.state.SystemValue;
@@ -44,7 +46,7 @@ final class SchemaController implements ReplicaListener {
     SchemaController controller = new SchemaController();
     replicas.addListener(controller);
     replicas.registerCallHandler(
-        SchemaProgress.READ,
+        MessageType.GET_SCHEMA_PROGRESS,
         (replica, caller, _) ->
             replica.awaitLeaderRead(
                 Waiter.of(() -> controller.reportProgress(replica, caller), caller::redirect)));
@@ -65,7 +67,7 @@ final class SchemaController implements ReplicaListener {
       return;
     }
     SystemValue value =
-        replica.isLeader() ? replica.getState().getSystemValue(SchemaCache.KEY) : null;
+        replica.isLeader() ? replica.getState().getSystemValue(SystemKeys.SCHEMA_STATE) : null;
     long newVersion = value == null ? 0 : value.version();
     if (newVersion == valueVersion && replica.getTerm() == term) {
       return;
@@ -111,7 +113,7 @@ final class SchemaController implements ReplicaListener {
             () ->
                 leader
                     .getEvaluator()
-                    .compareAndSetSystemValue(SchemaCache.KEY, expectedVersion, encoded),
+                    .compareAndSetSystemValue(SystemKeys.SCHEMA_STATE, expectedVersion, encoded),
             () -> {}));
   }
 

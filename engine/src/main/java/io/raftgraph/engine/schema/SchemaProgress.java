@@ -1,8 +1,8 @@
 package io.raftgraph.engine.schema;
 
 import io.raftgraph.engine.runtime.EngineLoop;
-import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.ShardCall;
+import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.graph.schema.CompiledSchema;
 import io.raftgraph.graph.schema.SchemaState;
 import io.raftgraph.protocol.v1.ErrorDetail;
@@ -32,9 +32,6 @@ record SchemaProgress(
     boolean isEnforced,
     BitSet stalledShards,
     List<SchemaViolation> violations) {
-  /** Reply: this record. */
-  static final MessageType READ = new MessageType(201);
-
   private static final long TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
 
   static void read(
@@ -42,7 +39,7 @@ record SchemaProgress(
     loop.getCalls()
         .callLeader(
             loop.getTopology().getMetadataShard(),
-            READ,
+            MessageType.GET_SCHEMA_PROGRESS,
             loop.getNowNs() + TIMEOUT_NS,
             ShardCall.of(_ -> {}, reply -> onProgress.accept(decode(reply)), onFailure));
   }

@@ -2,12 +2,12 @@ package io.raftgraph.engine.schema;
 
 import io.raftgraph.engine.mirror.Mirrors;
 import io.raftgraph.engine.runtime.Caller;
-import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.shard.LeaderCalls;
 import io.raftgraph.engine.shard.LeaderScope;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.shard.Waiter;
+import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.graph.schema.SchemaState;
 import io.raftgraph.graph.schema.ShardSchema;
 import io.raftgraph.protocol.RaftGraphException;
@@ -20,12 +20,6 @@ import java.util.concurrent.TimeUnit;
 
 /** Logs the steps of a {@link Rollout} in the shards that one loop leads. */
 final class ShardSchemaHandler {
-  /** Request: a committed {@link SchemaState}. Reply: the shard's history epoch. */
-  static final MessageType INSTALL = new MessageType(202);
-
-  /** Request: see {@link #readRules}. Reply: the recorded violation, if there is one. */
-  static final MessageType PREPARE = new MessageType(203);
-
   private static final long MIRROR_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
 
   private ShardSchemaHandler() {}
@@ -33,10 +27,11 @@ final class ShardSchemaHandler {
   static void install(Replicas replicas, SchemaCache cache, Mirrors mirrors) {
     LeaderCalls.register(
         replicas,
-        INSTALL,
+        MessageType.INSTALL_SCHEMA,
         (leader, caller, request) ->
             installRevision(leader, caller, SchemaState.decode(request), mirrors));
-    LeaderCalls.register(replicas, PREPARE, ShardSchemaHandler::prepareCandidate);
+    LeaderCalls.register(
+        replicas, MessageType.PREPARE_SCHEMA, ShardSchemaHandler::prepareCandidate);
     var _ = new LeaderScope<>(replicas, leader -> adoptCachedState(leader, cache), _ -> {});
   }
 

@@ -4,12 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import io.raftgraph.engine.background.BackgroundQueue;
 import io.raftgraph.engine.runtime.Caller;
-import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.shard.LeaderCalls;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.shard.TaskGuard;
 import io.raftgraph.engine.shard.Waiter;
+import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.graph.schema.ElementChecker;
 import io.raftgraph.graph.store.RowCursor;
 import io.raftgraph.graph.store.Slice;
@@ -27,12 +27,6 @@ import java.util.concurrent.TimeUnit;
  * a background queue paces. Writes go on between the slices.
  */
 final class ValidationPage {
-  /**
-   * Request: see {@link ShardSchemaHandler#readRules}, then a {@link RowCursor} position. Reply:
-   * the next position, which is empty at the end of the shard, then violations.
-   */
-  static final MessageType SCAN = new MessageType(204);
-
   static final int MAX_VIOLATION_COUNT = 10;
 
   /** Well below the time after which a call is sent again. */
@@ -68,7 +62,7 @@ final class ValidationPage {
   static void install(Replicas replicas, BackgroundQueue queue) {
     LeaderCalls.register(
         replicas,
-        SCAN,
+        MessageType.VALIDATE_SCHEMA_PAGE,
         (leader, caller, request) -> {
           ValidationPage page = new ValidationPage(leader, caller, request, queue);
           // A deposed leader may lack the last mirrors of unchecked writes.

@@ -1,6 +1,7 @@
 package io.raftgraph.engine.shard;
 
 import io.raftgraph.engine.runtime.Platform;
+import io.raftgraph.engine.wire.SystemKeys;
 import io.raftgraph.graph.state.PreparedEntries;
 import io.raftgraph.graph.state.ShardState;
 import io.raftgraph.graph.store.GraphStore;
@@ -58,7 +59,7 @@ public final class AppliedState implements AutoCloseable {
     publishIndex();
     state.addSystemValueListener(
         (_, key, _) -> {
-          if (key.equals(Checkpoint.MARKER_KEY)) {
+          if (key.equals(SystemKeys.CHECKPOINT_MARKER)) {
             freeze();
           }
         });

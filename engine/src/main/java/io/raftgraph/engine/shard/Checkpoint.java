@@ -17,12 +17,6 @@ import java.util.function.BooleanSupplier;
 /** A shard's state, frozen at an index that the log names, and not yet written as a snapshot. */
 public record Checkpoint(
     SnapshotId id, long nextSequence, Configuration configuration, FrozenState frozenState) {
-  /**
-   * Applying a change of this system value starts a checkpoint. It holds the log's offset when the
-   * leader requested it.
-   */
-  static final String MARKER_KEY = "checkpoint";
-
   static final String CONFIGURATION_SECTION = "configuration";
   private static final int STEP_BYTES = 128 << 10;
 

@@ -7,6 +7,7 @@ import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Platform;
 import io.raftgraph.engine.runtime.Settings;
 import io.raftgraph.engine.runtime.Topology;
+import io.raftgraph.engine.wire.SystemKeys;
 import io.raftgraph.graph.state.SystemValue;
 import io.raftgraph.graph.store.EdgeDirection;
 import io.raftgraph.graph.store.GraphStore;
@@ -111,7 +112,7 @@ final class Checkpointer {
     replica
         .getEvaluator()
         .setSystemValue(
-            Checkpoint.MARKER_KEY, new WireWriter().writeLong(getLogOffset()).toByteArray());
+            SystemKeys.CHECKPOINT_MARKER, new WireWriter().writeLong(getLogOffset()).toByteArray());
     drawThresholdFactor();
   }
 
@@ -138,8 +139,8 @@ final class Checkpointer {
   }
 
   private boolean isDue() {
-    SystemValue marker = replica.getEvaluator().getSystemValue(Checkpoint.MARKER_KEY);
-    SystemValue appliedMarker = replica.getState().getSystemValue(Checkpoint.MARKER_KEY);
+    SystemValue marker = replica.getEvaluator().getSystemValue(SystemKeys.CHECKPOINT_MARKER);
+    SystemValue appliedMarker = replica.getState().getSystemValue(SystemKeys.CHECKPOINT_MARKER);
     if (marker != null && (appliedMarker == null || appliedMarker.version() != marker.version())) {
       return false;
     }

@@ -1,8 +1,8 @@
 package io.raftgraph.engine.shard;
 
 import io.raftgraph.engine.runtime.EngineLoop;
-import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.PeerHealth;
+import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.raft.Configuration;
 import io.raftgraph.raft.RaftNode;
@@ -21,8 +21,6 @@ import org.agrona.collections.Int2ObjectHashMap;
  * asks for one shard at a time, so its load rises only while its latency stays normal.
  */
 public final class LeaderBalancer {
-  private static final MessageType LEADERSHIP_REQUEST = new MessageType(12);
-  private static final MessageType OPERATOR_TRANSFER = new MessageType(27);
   private static final long CHECK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(25);
   private static final long REQUEST_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
@@ -66,10 +64,11 @@ public final class LeaderBalancer {
     loop.scheduleRepeating(REQUEST_INTERVAL_NS, balancer::requestLeadership);
     loop.getMessenger()
         .register(
-            LEADERSHIP_REQUEST,
+            MessageType.LEADERSHIP_REQUEST,
             (requester, _, shard, body) -> balancer.onRequest(requester, shard, body));
     loop.getMessenger()
-        .register(OPERATOR_TRANSFER, (_, _, shard, _) -> balancer.expeditedShards.set(shard));
+        .register(
+            MessageType.OPERATOR_TRANSFER, (_, _, shard, _) -> balancer.expeditedShards.set(shard));
     return balancer;
   }
 
@@ -78,7 +77,7 @@ public final class LeaderBalancer {
    * warm-up and load.
    */
   public static void expediteTransfer(EngineLoop loop, int shard, int nodeId) {
-    loop.getMessenger().sendToShard(nodeId, shard, OPERATOR_TRANSFER);
+    loop.getMessenger().sendToShard(nodeId, shard, MessageType.OPERATOR_TRANSFER);
   }
 
   /**
@@ -179,7 +178,8 @@ public final class LeaderBalancer {
 
   private void sendRequest(Replica replica, boolean isExpedited, long latencyNs) {
     loop.getMessenger()
-        .sendToShard(replica.getRaft().leaderId(), replica.getShard(), LEADERSHIP_REQUEST)
+        .sendToShard(
+            replica.getRaft().leaderId(), replica.getShard(), MessageType.LEADERSHIP_REQUEST)
         .writeBoolean(isExpedited)
         .writeVarint(latencyNs);
   }

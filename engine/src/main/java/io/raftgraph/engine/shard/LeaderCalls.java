@@ -1,8 +1,8 @@
 package io.raftgraph.engine.shard;
 
 import io.raftgraph.engine.runtime.Caller;
-import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.shard.Replicas.ReplicaCallHandler;
+import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.storage.file.CorruptFileException;

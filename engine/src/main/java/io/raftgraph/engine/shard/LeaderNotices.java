@@ -1,8 +1,8 @@
 package io.raftgraph.engine.shard;
 
 import io.raftgraph.engine.runtime.EngineLoop;
-import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.Topology;
+import io.raftgraph.engine.wire.MessageType;
 import java.util.HashMap;
 import java.util.Map;
 import org.slf4j.Logger;
@@ -14,7 +14,6 @@ import org.slf4j.LoggerFactory;
  */
 final class LeaderNotices implements ReplicaListener, Topology.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(LeaderNotices.class);
-  private static final MessageType LEADER_NOTICE = MessageType.createUnprobed(11);
 
   private final EngineLoop loop;
   private final Replicas replicas;
@@ -31,7 +30,7 @@ final class LeaderNotices implements ReplicaListener, Topology.Listener {
     loop.getTopology().addListener(notices);
     loop.getMessenger()
         .register(
-            LEADER_NOTICE,
+            MessageType.LEADER_NOTICE,
             (leader, _, shard, body) -> {
               long term = body.readVarint();
               loop.getNode()
@@ -64,7 +63,7 @@ final class LeaderNotices implements ReplicaListener, Topology.Listener {
 
   private void sendNotice(int nodeId, Replica replica) {
     loop.getMessenger()
-        .sendToShard(nodeId, replica.getShard(), LEADER_NOTICE)
+        .sendToShard(nodeId, replica.getShard(), MessageType.LEADER_NOTICE)
         .writeVarint(replica.getTerm());
   }
 }

@@ -1,5 +1,6 @@
 package io.raftgraph.engine.shard;
 
+import io.raftgraph.engine.wire.SystemKeys;
 import io.raftgraph.graph.state.ShardState;
 import io.raftgraph.graph.state.SystemValue;
 import io.raftgraph.protocol.wire.WireReader;
@@ -14,15 +15,15 @@ import java.util.function.LongPredicate;
  * later one is due, and keeps its file for as long as a pin names its index.
  */
 public final class PinnedCheckpoints {
-  /** The system values of the pins. Each starts with the index of its checkpoint. */
-  public static final String KEY_PREFIX = "pin/snapshot/";
-
   private PinnedCheckpoints() {}
 
   public static NavigableSet<Long> listIndexes(ShardState state) {
     NavigableSet<Long> indexes = new TreeSet<>();
-    if (state.hasSystemValues(KEY_PREFIX)) {
-      state.listSystemValues(KEY_PREFIX).values().forEach(pin -> indexes.add(readIndex(pin)));
+    if (state.hasSystemValues(SystemKeys.SNAPSHOT_PIN_PREFIX)) {
+      state
+          .listSystemValues(SystemKeys.SNAPSHOT_PIN_PREFIX)
+          .values()
+          .forEach(pin -> indexes.add(readIndex(pin)));
     }
     return indexes;
   }
@@ -33,7 +34,7 @@ public final class PinnedCheckpoints {
    */
   public static boolean deletePins(Replica leader, LongPredicate filter) {
     List<String> keys =
-        leader.getEvaluator().listSystemValues(KEY_PREFIX).entrySet().stream()
+        leader.getEvaluator().listSystemValues(SystemKeys.SNAPSHOT_PIN_PREFIX).entrySet().stream()
             .filter(pin -> filter.test(readIndex(pin.getValue())))
             .map(Map.Entry::getKey)
             .toList();

@@ -1,7 +1,7 @@
 package io.raftgraph.engine.shard;
 
 import io.raftgraph.engine.runtime.EngineLoop;
-import io.raftgraph.engine.runtime.MessageType;
+import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.raft.Configuration;
 import io.raftgraph.raft.HistoryEpochs;
 import java.util.function.Consumer;
@@ -12,9 +12,6 @@ import java.util.function.Consumer;
  * its vote.
  */
 final class RemovalCheck {
-  private static final MessageType MEMBERS_QUERY = new MessageType(28);
-  private static final MessageType MEMBERS_REPORT = new MessageType(29);
-
   private final EngineLoop loop;
   private final Replicas replicas;
 
@@ -22,10 +19,11 @@ final class RemovalCheck {
   RemovalCheck(EngineLoop loop, Replicas replicas, Consumer<Replica> onRemoved) {
     this.loop = loop;
     this.replicas = replicas;
-    loop.getMessenger().register(MEMBERS_QUERY, (nodeId, _, shard, _) -> sendReport(nodeId, shard));
+    loop.getMessenger()
+        .register(MessageType.MEMBERS_QUERY, (nodeId, _, shard, _) -> sendReport(nodeId, shard));
     loop.getMessenger()
         .register(
-            MEMBERS_REPORT,
+            MessageType.MEMBERS_REPORT,
             (_, _, shard, body) -> {
               Replica replica = replicas.get(shard);
               if (replica != null
@@ -44,7 +42,7 @@ final class RemovalCheck {
 
   void queryPeers(int shard) {
     for (int nodeId : loop.getTopology().getReplicaNodes(shard)) {
-      loop.getMessenger().sendToShard(nodeId, shard, MEMBERS_QUERY);
+      loop.getMessenger().sendToShard(nodeId, shard, MessageType.MEMBERS_QUERY);
     }
   }
 
@@ -53,7 +51,7 @@ final class RemovalCheck {
     if (replica != null && replica.isCurrent()) {
       AppliedState applied = replica.getAppliedState();
       loop.getMessenger()
-          .sendToShard(nodeId, shard, MEMBERS_REPORT)
+          .sendToShard(nodeId, shard, MessageType.MEMBERS_REPORT)
           .writeVarint(HistoryEpochs.getEpoch(applied.getTerm()))
           .writeBytes(applied.getConfiguration().encode());
     }

@@ -2,9 +2,9 @@ package io.raftgraph.engine.shard;
 
 import io.raftgraph.engine.runtime.Caller;
 import io.raftgraph.engine.runtime.EngineLoop;
-import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.Platform;
 import io.raftgraph.engine.runtime.Topology;
+import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.raft.Envelope;
@@ -27,7 +27,6 @@ import org.slf4j.LoggerFactory;
 /** The replicas of one loop. Opens and deletes them as the cluster map says. */
 public final class Replicas implements Topology.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(Replicas.class);
-  private static final MessageType RAFT_MESSAGE = new MessageType(10);
 
   /** Like {@link io.raftgraph.engine.runtime.CallHandler}, for calls that need a local replica. */
   @FunctionalInterface
@@ -89,7 +88,7 @@ public final class Replicas implements Topology.Listener {
     this.replicasByShard = new Replica[topology.getMetadataShard() + 1];
     loop.getMessenger()
         .register(
-            RAFT_MESSAGE,
+            MessageType.RAFT_MESSAGE,
             (_, _, shard, body) -> {
               Replica replica = get(shard);
               if (replica != null) {
@@ -235,7 +234,7 @@ public final class Replicas implements Topology.Listener {
     codec.encode(
         envelope,
         sender.getRaft().configuration(),
-        loop.getMessenger().sendToShard(nodeId, sender.getShard(), RAFT_MESSAGE));
+        loop.getMessenger().sendToShard(nodeId, sender.getShard(), MessageType.RAFT_MESSAGE));
   }
 
   void onGenerationsSaved() {

@@ -2,8 +2,8 @@ package io.raftgraph.engine.shard;
 
 import io.raftgraph.engine.runtime.Caller;
 import io.raftgraph.engine.runtime.EngineLoop;
-import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.ShardCall;
+import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.graph.state.Evaluator;
 import io.raftgraph.graph.state.SystemValue;
 import io.raftgraph.protocol.v1.ErrorCode;
@@ -23,15 +23,13 @@ public final class SystemValueCalls {
   /** As an expected version: the write is unconditional. */
   public static final long ANY_VERSION = -1;
 
-  private static final MessageType COMPARE_AND_SET = new MessageType(13);
-  private static final MessageType LIST = new MessageType(14);
-
   private SystemValueCalls() {}
 
   static void install(EngineLoop loop, Replicas replicas) {
-    replicas.registerCallHandler(COMPARE_AND_SET, SystemValueCalls::onCompareAndSet);
     replicas.registerCallHandler(
-        LIST,
+        MessageType.COMPARE_AND_SET_VALUE, SystemValueCalls::onCompareAndSet);
+    replicas.registerCallHandler(
+        MessageType.LIST_VALUES,
         (replica, caller, request) -> {
           String prefix = request.readString();
 
@@ -59,7 +57,7 @@ public final class SystemValueCalls {
     loop.getCalls()
         .callLeader(
             shard,
-            COMPARE_AND_SET,
+            MessageType.COMPARE_AND_SET_VALUE,
             deadlineNs,
             ShardCall.of(
                 request -> {
@@ -83,7 +81,7 @@ public final class SystemValueCalls {
     loop.getCalls()
         .callLeader(
             shard,
-            LIST,
+            MessageType.LIST_VALUES,
             deadlineNs,
             ShardCall.of(
                 request -> request.writeString(prefix),

@@ -1,9 +1,9 @@
 package io.raftgraph.engine.shard;
 
 import io.raftgraph.engine.runtime.EngineLoop;
-import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.Node;
 import io.raftgraph.engine.runtime.SenderCheck;
+import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.storage.NodeStorage;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -20,7 +20,6 @@ import org.slf4j.LoggerFactory;
  */
 final class WitnessCheck implements SenderCheck {
   private static final Logger LOG = LoggerFactory.getLogger(WitnessCheck.class);
-  private static final MessageType STALE_WITNESS = new MessageType(26);
 
   /** The increment is random, so that two witnesses do not reach the same generation. */
   private static final int MAX_GENERATION_INCREMENT = 1 << 20;
@@ -46,7 +45,7 @@ final class WitnessCheck implements SenderCheck {
     firstLoop
         .getMessenger()
         .register(
-            STALE_WITNESS,
+            MessageType.STALE_WITNESS,
             (peerId, _, _, body) -> renewGeneration(firstLoop, peerId, body.readLong()));
   }
 
@@ -59,7 +58,7 @@ final class WitnessCheck implements SenderCheck {
   public boolean acceptSender(EngineLoop loop, int senderNode, long senderGeneration) {
     long highest = storage.getPeerGenerations().recordGeneration(senderNode, senderGeneration);
     if (senderGeneration < highest) {
-      loop.getMessenger().sendToLoop(senderNode, 0, STALE_WITNESS).writeLong(highest);
+      loop.getMessenger().sendToLoop(senderNode, 0, MessageType.STALE_WITNESS).writeLong(highest);
     }
     return senderGeneration == highest;
   }
@@ -67,7 +66,7 @@ final class WitnessCheck implements SenderCheck {
   /** Two nodes can each know that the other's witness is stale. */
   @Override
   public boolean isAlwaysAccepted(int typeId) {
-    return typeId == STALE_WITNESS.id();
+    return typeId == MessageType.STALE_WITNESS.id();
   }
 
   private void renewGeneration(EngineLoop firstLoop, int peerId, long highest) {

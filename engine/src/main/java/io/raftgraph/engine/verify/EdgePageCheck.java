@@ -3,11 +3,11 @@ package io.raftgraph.engine.verify;
 import com.google.protobuf.ByteString;
 import io.raftgraph.engine.mirror.Mirrors;
 import io.raftgraph.engine.runtime.Caller;
-import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.shard.TaskGuard;
 import io.raftgraph.engine.shard.Waiter;
+import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.graph.store.EdgeCursor;
 import io.raftgraph.graph.store.RowCursor;
 import io.raftgraph.protocol.v1.ErrorCode;
@@ -33,12 +33,6 @@ import java.util.TreeMap;
  * </ol>
  */
 final class EdgePageCheck {
-  /** Request: {@link VerifyEdgesRequest}. Reply: {@link VerifyEdgesResponse}. */
-  static final MessageType CHECK_PAGE = new MessageType(72);
-
-  /** Request: the asking shard, then halves. Reply: those without an equal other half. */
-  private static final MessageType FIND_UNMATCHED = new MessageType(73);
-
   private static final int PAGE_ROWS = 1024;
   private static final int PAGE_BYTES = 1 << 20;
 
@@ -66,7 +60,7 @@ final class EdgePageCheck {
 
   static void install(Replicas replicas, Mirrors mirrors) {
     replicas.registerCallHandler(
-        CHECK_PAGE,
+        MessageType.CHECK_EDGE_PAGE,
         (replica, caller, input) -> {
           var check =
               new EdgePageCheck(
@@ -75,7 +69,8 @@ final class EdgePageCheck {
           awaitLeaderRead(replica, caller, check::startCheck);
         });
     replicas.registerCallHandler(
-        FIND_UNMATCHED, (replica, caller, input) -> findUnmatched(mirrors, replica, caller, input));
+        MessageType.FIND_UNMATCHED_HALVES,
+        (replica, caller, input) -> findUnmatched(mirrors, replica, caller, input));
   }
 
   private void startCheck() {
@@ -99,7 +94,7 @@ final class EdgePageCheck {
         halvesByPeer.keySet(),
         () ->
             calls.callShards(
-                FIND_UNMATCHED,
+                MessageType.FIND_UNMATCHED_HALVES,
                 requests,
                 halves -> awaitLeaderRead(leader, caller, () -> confirmMismatches(halves))));
   }

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.raftgraph.engine.runtime.Caller;
 import io.raftgraph.engine.runtime.EngineLoop;
-import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.Platform;
 import io.raftgraph.engine.shard.LeaderCalls;
 import io.raftgraph.engine.shard.Replica;
@@ -12,6 +11,8 @@ import io.raftgraph.engine.shard.ReplicaListener;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.shard.TaskGuard;
 import io.raftgraph.engine.shard.Waiter;
+import io.raftgraph.engine.wire.MessageType;
+import io.raftgraph.engine.wire.SystemKeys;
 import io.raftgraph.graph.state.FrozenState;
 import io.raftgraph.graph.store.GraphDigest;
 import io.raftgraph.graph.store.SnapshotSection;
@@ -35,13 +36,6 @@ import java.util.concurrent.TimeUnit;
 
 /** Computes the digest of a replica in the background when it applies a marker entry. */
 final class ReplicaDigests implements ReplicaListener {
-  /** The reply is the index of the marker's entry. */
-  static final MessageType LOG_MARKER = new MessageType(70);
-
-  /** The request is the index of a marker; the reply is a {@link ReplicaDigest}. */
-  static final MessageType GET_DIGEST = new MessageType(71);
-
-  private static final String MARKER_KEY = "verify/digest";
   private static final long APPLY_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(20);
   private static final int MAX_DIGESTS_PER_REPLICA = 4;
 
@@ -51,12 +45,12 @@ final class ReplicaDigests implements ReplicaListener {
   static void install(Replicas replicas) {
     ReplicaDigests digests = new ReplicaDigests();
     replicas.addListener(digests);
-    replicas.registerCallHandler(GET_DIGEST, digests::handleGetDigest);
+    replicas.registerCallHandler(MessageType.GET_REPLICA_DIGEST, digests::handleGetDigest);
     LeaderCalls.register(
         replicas,
-        LOG_MARKER,
+        MessageType.LOG_DIGEST_MARKER,
         (leader, caller, _) -> {
-          leader.getEvaluator().setSystemValue(MARKER_KEY, new byte[0]);
+          leader.getEvaluator().setSystemValue(SystemKeys.DIGEST_MARKER, new byte[0]);
           long index = leader.getLastEvaluatedIndex();
           LeaderCalls.awaitCommit(leader, caller, () -> caller.reply().writeLong(index));
         });
@@ -70,7 +64,7 @@ final class ReplicaDigests implements ReplicaListener {
         .getState()
         .addSystemValueListener(
             (index, key, _) -> {
-              if (key.equals(MARKER_KEY)) {
+              if (key.equals(SystemKeys.DIGEST_MARKER)) {
                 startDigest(replica, index, digestsByIndex);
               }
             });

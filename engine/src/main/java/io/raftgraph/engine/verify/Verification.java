@@ -5,6 +5,7 @@ import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.RequestContext;
 import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.shard.Replicas;
+import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.protocol.v1.ReplicaDigest;
 import io.raftgraph.protocol.v1.VerifyEdgesRequest;
 import io.raftgraph.protocol.v1.VerifyEdgesResponse;
@@ -48,7 +49,7 @@ public final class Verification {
     loop.getCalls()
         .callLeader(
             loop.getTopology().checkShard(request.getShard()),
-            EdgePageCheck.CHECK_PAGE,
+            MessageType.CHECK_EDGE_PAGE,
             loop.getNowNs() + CALL_TIMEOUT_NS,
             call);
   }
@@ -60,7 +61,7 @@ public final class Verification {
             reply -> collectDigests(loop, shard, reply.readLong(), context),
             context::fail);
     loop.getCalls()
-        .callLeader(shard, ReplicaDigests.LOG_MARKER, loop.getNowNs() + CALL_TIMEOUT_NS, call);
+        .callLeader(shard, MessageType.LOG_DIGEST_MARKER, loop.getNowNs() + CALL_TIMEOUT_NS, call);
   }
 
   private static void collectDigests(
@@ -85,7 +86,11 @@ public final class Verification {
               error -> onAnswer.accept(ReplicaDigest.newBuilder().setError(error.getMessage())));
       loop.getCalls()
           .callNode(
-              node, shard, ReplicaDigests.GET_DIGEST, loop.getNowNs() + DIGEST_TIMEOUT_NS, call);
+              node,
+              shard,
+              MessageType.GET_REPLICA_DIGEST,
+              loop.getNowNs() + DIGEST_TIMEOUT_NS,
+              call);
     }
   }
 }

@@ -1,7 +1,6 @@
 package io.raftgraph.engine.write;
 
 import io.raftgraph.engine.runtime.Caller;
-import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.shard.LeaderCalls;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.graph.outcome.RequestIdentity;
@@ -11,12 +10,6 @@ import io.raftgraph.protocol.wire.WireWriter;
 
 /** Answers the {@link RequestIdClaims} that reach a leader, once they are committed. */
 final class ClaimHandler {
-  /** Request: a {@link RequestIdentity}. Reply: whether another body has claimed its key. */
-  static final MessageType CLAIM_ID = new MessageType(52);
-
-  /** Like {@link Writes#SHARD_WRITE}, for a request that only its home shard decides. */
-  static final MessageType CLAIM_AND_WRITE = new MessageType(54);
-
   private final WriteAdmission admission;
   private final ShardWriteHandler writeHandler;
 

@@ -1,11 +1,11 @@
 package io.raftgraph.engine.write;
 
 import io.raftgraph.engine.runtime.EngineLoop;
-import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.shard.LeaderCalls;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
+import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.graph.store.GraphStore;
 import io.raftgraph.storage.SnapshotId;
 import java.util.Collections;
@@ -20,7 +20,6 @@ import org.jspecify.annotations.Nullable;
  * the log's growth, so a node that refuses puts for lack of memory would never accept them again.
  */
 final class MemoryReclaimer {
-  private static final MessageType REQUEST_CHECKPOINT = new MessageType(51);
   private static final long TIMEOUT_NS = TimeUnit.SECONDS.toNanos(30);
 
   private final EngineLoop loop;
@@ -32,7 +31,7 @@ final class MemoryReclaimer {
     this.loop = loop;
     LeaderCalls.register(
         replicas,
-        REQUEST_CHECKPOINT,
+        MessageType.RECLAIM_MEMORY,
         (leader, caller, _) -> {
           leader.requestCheckpoint();
           LeaderCalls.awaitCommit(leader, caller, caller::reply);
@@ -59,7 +58,7 @@ final class MemoryReclaimer {
     loop.getCalls()
         .callLeader(
             awaitedReplica.getShard(),
-            REQUEST_CHECKPOINT,
+            MessageType.RECLAIM_MEMORY,
             deadlineNs,
             ShardCall.of(_ -> {}, _ -> {}, _ -> {}));
   }

@@ -2,10 +2,10 @@ package io.raftgraph.engine.write;
 
 import io.micrometer.core.instrument.Counter;
 import io.raftgraph.engine.runtime.EngineLoop;
-import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.PeerHealth;
 import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.runtime.Topology;
+import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.graph.outcome.RequestIdentity;
 import io.raftgraph.graph.outcome.RequestKey;
 import io.raftgraph.protocol.Errors;
@@ -27,9 +27,6 @@ import org.jspecify.annotations.Nullable;
  * that during a failover, and skips it only if the home shard has no working majority.
  */
 final class RequestIdClaims implements Topology.Listener {
-  /** Empty request and reply. Shows whether a node is reachable. */
-  private static final MessageType PING = new MessageType(53);
-
   /** A write polls at least this often per timeout, so that it has time left after a skip. */
   private static final int MIN_POLL_COUNT = 8;
 
@@ -62,7 +59,7 @@ final class RequestIdClaims implements Topology.Listener {
     this.loop = loop;
     uncheckedCounter = loop.getMeterRegistry().counter("raftgraph.write.unchecked.request.ids");
     outages = new Outage[loop.getTopology().getShardCount()];
-    loop.getCalls().register(PING, (caller, _) -> caller.reply());
+    loop.getCalls().register(MessageType.CLAIM_PING, (caller, _) -> caller.reply());
     loop.getTopology().addListener(this);
   }
 
@@ -184,7 +181,9 @@ final class RequestIdClaims implements Topology.Listener {
     outage.unansweredSinceNs.putIfAbsent(node, loop.getNowNs());
     Consumer<WireReader> onReply = _ -> outage.unansweredSinceNs.remove(node);
     long deadlineNs = loop.getNowNs() + STALLED_PROBE_COUNT * PROBE_INTERVAL_NS;
-    loop.getCalls().callAnyLoop(node, PING, deadlineNs, ShardCall.of(_ -> {}, onReply, _ -> {}));
+    loop.getCalls()
+        .callAnyLoop(
+            node, MessageType.CLAIM_PING, deadlineNs, ShardCall.of(_ -> {}, onReply, _ -> {}));
   }
 
   /** The home shard may have recovered during a pause of this node. */
@@ -278,7 +277,7 @@ final class RequestIdClaims implements Topology.Listener {
       loop.getCalls()
           .callLeader(
               homeShard,
-              ClaimHandler.CLAIM_ID,
+              MessageType.CLAIM_ID,
               deadlineNs,
               ShardCall.of(identity::encode, this::onReply, this::onFailure));
     }

@@ -3,8 +3,8 @@ package io.raftgraph.engine.write;
 import static java.util.Objects.requireNonNull;
 
 import io.raftgraph.engine.runtime.EngineLoop;
-import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.RequestContext;
+import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.graph.mutation.ResultReader;
 import io.raftgraph.graph.outcome.RequestIdentity;
 import io.raftgraph.protocol.Bookmark;
@@ -38,7 +38,7 @@ final class WriteOperation {
   private int completedCount;
   private boolean isDuplicate;
   private boolean isIdReused;
-  private MessageType callType = Writes.SHARD_WRITE;
+  private MessageType callType = MessageType.SHARD_WRITE;
 
   WriteOperation(WriteCoordinator coordinator, RequestContext context, int mutationCount) {
     this.coordinator = coordinator;
@@ -92,7 +92,7 @@ final class WriteOperation {
 
   /** Replaces {@link #callShards} if the only part is in the home shard of the request's id. */
   void callHomeShard() {
-    callType = ClaimHandler.CLAIM_AND_WRITE;
+    callType = MessageType.CLAIM_AND_WRITE;
     callShards(false);
   }
 

@@ -1,6 +1,7 @@
 package io.raftgraph.engine.write;
 
 import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.engine.wire.SystemKeys;
 import io.raftgraph.graph.state.Evaluator;
 import io.raftgraph.graph.state.SystemValue;
 import io.raftgraph.protocol.wire.WireReader;
@@ -10,7 +11,6 @@ import java.util.Map;
 
 /** The highest {@code writer_epoch} that a shard has evaluated for each {@code writer_id}. */
 final class WriterFences {
-  private static final String KEY_PREFIX = "writer-epoch/";
   private static final int MAX_WRITER_COUNT = 1024;
 
   private WriterFences() {}
@@ -24,7 +24,7 @@ final class WriterFences {
       return true;
     }
     Evaluator evaluator = leader.getEvaluator();
-    String key = KEY_PREFIX + Long.toHexString(writerId);
+    String key = SystemKeys.WRITER_EPOCH_PREFIX + Long.toHexString(writerId);
     SystemValue stored = evaluator.getSystemValue(key);
     if (stored == null) {
       removeOldestWriters(leader);
@@ -40,7 +40,7 @@ final class WriterFences {
 
   private static void removeOldestWriters(Replica leader) {
     Evaluator evaluator = leader.getEvaluator();
-    leader.getState().listSystemValues(KEY_PREFIX).entrySet().stream()
+    leader.getState().listSystemValues(SystemKeys.WRITER_EPOCH_PREFIX).entrySet().stream()
         .sorted(
             Map.Entry.comparingByValue(Comparator.comparingLong(SystemValue::version).reversed()))
         .skip(MAX_WRITER_COUNT)

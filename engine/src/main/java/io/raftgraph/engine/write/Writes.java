@@ -5,10 +5,10 @@ import io.raftgraph.engine.lifecycle.Deletions;
 import io.raftgraph.engine.mirror.Mirrors;
 import io.raftgraph.engine.retention.ClusterCapacity;
 import io.raftgraph.engine.runtime.EngineLoop;
-import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.Setting;
 import io.raftgraph.engine.shard.LeaderCalls;
 import io.raftgraph.engine.shard.Replicas;
+import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.graph.log.EntryCompression;
 import io.raftgraph.protocol.v1.WriteRequest;
 import java.time.Duration;
@@ -55,15 +55,6 @@ public final class Writes {
           OUTBOX_SIZE,
           MemoryLimit.LIMIT);
 
-  /**
-   * Request: {@code RequestIdentity}, whether another body has claimed the id, the {@link
-   * AttemptTime}, the remaining milliseconds, the writer id and, unless that is 0, its epoch, then
-   * the mutations. Reply: whether it is a duplicate, the count of (shard, index) pairs for the
-   * bookmark, the pairs, then the results. All that follows a false boolean. After a true one comes
-   * an error, and the call is repeated until its timeout.
-   */
-  static final MessageType SHARD_WRITE = new MessageType(50);
-
   private Writes() {}
 
   public static void install(
@@ -96,8 +87,8 @@ public final class Writes {
     ShardWriteHandler writeHandler =
         new ShardWriteHandler(loop, clock, window, replicas, admission, mirrors, deletions);
     ClaimHandler claimHandler = new ClaimHandler(admission, writeHandler);
-    LeaderCalls.register(replicas, SHARD_WRITE, writeHandler::handleCall);
-    LeaderCalls.register(replicas, ClaimHandler.CLAIM_ID, claimHandler::handleClaim);
-    LeaderCalls.register(replicas, ClaimHandler.CLAIM_AND_WRITE, claimHandler::handleClaimAndWrite);
+    LeaderCalls.register(replicas, MessageType.SHARD_WRITE, writeHandler::handleCall);
+    LeaderCalls.register(replicas, MessageType.CLAIM_ID, claimHandler::handleClaim);
+    LeaderCalls.register(replicas, MessageType.CLAIM_AND_WRITE, claimHandler::handleClaimAndWrite);
   }
 }

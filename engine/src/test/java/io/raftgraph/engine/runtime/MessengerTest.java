@@ -2,11 +2,12 @@ package io.raftgraph.engine.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.raftgraph.engine.wire.MessageType;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 final class MessengerTest {
-  private static final MessageType TYPE = new MessageType(200);
+  private static final MessageType TYPE = MessageType.LEADERSHIP_REQUEST;
 
   private final List<EngineLoop> loops = new RecordingPlatform().createLoops(3, 2);
   private final byte[] body = new byte[1 << 20];

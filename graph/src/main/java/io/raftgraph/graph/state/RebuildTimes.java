@@ -12,7 +12,7 @@ import io.raftgraph.protocol.wire.WireWriter;
  * @param outcomeTimeMs the time of the last outcome from before it
  */
 public record RebuildTimes(long attemptTimeMs, long outcomeTimeMs) {
-  static final String KEY = "rebuild/times";
+  public static final String KEY = "rebuild/times";
 
   public static RebuildTimes read(ShardState state) {
     SystemValue value = state.getSystemValue(KEY);

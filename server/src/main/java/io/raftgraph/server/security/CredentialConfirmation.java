@@ -2,13 +2,13 @@ package io.raftgraph.server.security;
 
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
-import io.raftgraph.engine.metadata.MetadataKeys;
 import io.raftgraph.engine.metadata.MetadataStore;
 import io.raftgraph.engine.runtime.EngineLoop;
-import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.PeerHealth;
 import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.shard.SystemValueCalls;
+import io.raftgraph.engine.wire.MessageType;
+import io.raftgraph.engine.wire.SystemKeys;
 import io.raftgraph.graph.state.SystemValue;
 import io.raftgraph.protocol.v1.Credential;
 import io.raftgraph.protocol.v1.NodeInfo;
@@ -24,7 +24,6 @@ import java.util.concurrent.atomic.AtomicInteger;
  * missed it gets no further renewal. Runs on the control loop.
  */
 final class CredentialConfirmation {
-  private static final MessageType GET_DIGEST = new MessageType(190);
   private static final long CHECK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long POLL_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
   private static final long CALL_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
@@ -45,7 +44,9 @@ final class CredentialConfirmation {
     this.loop = loop;
     this.metadata = metadata;
     this.authenticator = authenticator;
-    loop.getCalls().register(GET_DIGEST, (caller, _) -> caller.reply().writeLong(digest));
+    loop.getCalls()
+        .register(
+            MessageType.GET_CREDENTIAL_DIGEST, (caller, _) -> caller.reply().writeLong(digest));
     if (authenticator.isEnabled()) {
       loop.scheduleRepeating(CHECK_INTERVAL_NS, this::confirmCredentials);
     }
@@ -53,7 +54,7 @@ final class CredentialConfirmation {
 
   /** Must run after the authenticator has received each change of the cache. */
   void updateDigest() {
-    digest = computeDigest(metadata.list(MetadataKeys.CREDENTIAL_PREFIX));
+    digest = computeDigest(metadata.list(SystemKeys.CREDENTIAL_PREFIX));
   }
 
   /** Returns whether a majority of the nodes has cached {@code credential}. Thread-safe. */
@@ -67,7 +68,7 @@ final class CredentialConfirmation {
    */
   static CompletableFuture<Boolean> compareCaches(
       EngineLoop callerLoop, MetadataStore cache, long deadlineNs) {
-    long expectedDigest = computeDigest(cache.list(MetadataKeys.CREDENTIAL_PREFIX));
+    long expectedDigest = computeDigest(cache.list(SystemKeys.CREDENTIAL_PREFIX));
     CompletableFuture<Boolean> allMatch = CompletableFuture.completedFuture(true);
     for (NodeInfo node : callerLoop.getTopology().getClusterMap().getNodesList()) {
       if (callerLoop.getNode().getPeerHealth().getState(node.getId()) != PeerHealth.State.DOWN) {
@@ -77,7 +78,7 @@ final class CredentialConfirmation {
             .callNode(
                 node.getId(),
                 callerLoop.getTopology().getMetadataShard(),
-                GET_DIGEST,
+                MessageType.GET_CREDENTIAL_DIGEST,
                 deadlineNs,
                 ShardCall.of(
                     _ -> {},
@@ -113,7 +114,7 @@ final class CredentialConfirmation {
           .callNode(
               node.getId(),
               loop.getTopology().getMetadataShard(),
-              GET_DIGEST,
+              MessageType.GET_CREDENTIAL_DIGEST,
               loop.getNowNs() + CALL_TIMEOUT_NS,
               ShardCall.of(
                   _ -> {},
@@ -134,7 +135,7 @@ final class CredentialConfirmation {
     SystemValueCalls.list(
         loop,
         loop.getTopology().getMetadataShard(),
-        MetadataKeys.CREDENTIAL_PREFIX,
+        SystemKeys.CREDENTIAL_PREFIX,
         loop.getNowNs() + CALL_TIMEOUT_NS,
         values -> {
           isReadingMetadata = false;

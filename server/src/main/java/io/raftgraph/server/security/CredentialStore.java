@@ -3,11 +3,11 @@ package io.raftgraph.server.security;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import io.raftgraph.engine.Engine;
-import io.raftgraph.engine.metadata.MetadataKeys;
 import io.raftgraph.engine.metadata.MetadataStore;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Node;
 import io.raftgraph.engine.runtime.RequestContext;
+import io.raftgraph.engine.wire.SystemKeys;
 import io.raftgraph.graph.state.SystemValue;
 import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.RaftGraphException;
@@ -29,7 +29,6 @@ import org.slf4j.LoggerFactory;
 
 /** Keeps credentials in the metadata group, and serves {@code CredentialService} on one loop. */
 public final class CredentialStore {
-  private static final String KEY_PREFIX = MetadataKeys.CREDENTIAL_PREFIX;
   private static final long REVOCATION_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
   private static final long REVOCATION_CHECK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long CREATION_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
@@ -93,7 +92,7 @@ public final class CredentialStore {
   private void loadCredentials() {
     if (metadata.isLoaded()) {
       authenticator.updateCredentials(
-          metadata.list(KEY_PREFIX).values().stream()
+          metadata.list(SystemKeys.CREDENTIAL_PREFIX).values().stream()
               .map(CredentialStore::decodeCredential)
               .toList());
       confirmation.updateDigest();
@@ -111,7 +110,7 @@ public final class CredentialStore {
       throw new RaftGraphException(
           ErrorCode.INVALID_ARGUMENT, "roles must be one or more of " + GRANTABLE_ROLES);
     }
-    SystemValue existing = metadata.get(KEY_PREFIX + name);
+    SystemValue existing = metadata.get(SystemKeys.CREDENTIAL_PREFIX + name);
     if (existing != null && !decodeCredential(existing).getRevoked()) {
       throw new RaftGraphException(
           ErrorCode.CONDITION_FAILED, "credential '" + name + "' exists; revoke it first");
@@ -192,7 +191,7 @@ public final class CredentialStore {
         () ->
             loop.schedule(
                 CREATION_CHECK_INTERVAL_NS, () -> awaitCreation(created, respond, deadlineNs));
-    SystemValue cached = metadata.get(KEY_PREFIX + created.getName());
+    SystemValue cached = metadata.get(SystemKeys.CREDENTIAL_PREFIX + created.getName());
     if (!authenticator.isEnabled() || loop.getNowNs() - deadlineNs >= 0) {
       respond.run();
     } else if (cached == null || !decodeCredential(cached).equals(created)) {
@@ -228,7 +227,7 @@ public final class CredentialStore {
 
   /** Each root token has its own key, so that it stays revoked when a later one is revoked too. */
   private static String getKey(Credential credential) {
-    return KEY_PREFIX
+    return SystemKeys.CREDENTIAL_PREFIX
         + credential.getName()
         + (credential.getName().equals(Authenticator.ROOT_NAME)
             ? "/" + credential.getTokenHash()

@@ -3,6 +3,7 @@ package io.raftgraph.testing.simulation;
 import io.raftgraph.engine.shard.PinnedCheckpoints;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.stream.StreamSettings;
+import io.raftgraph.engine.wire.SystemKeys;
 import io.raftgraph.graph.state.SystemValue;
 import io.raftgraph.storage.SnapshotId;
 import io.raftgraph.testing.history.PromiseViolation;
@@ -102,7 +103,7 @@ final class SnapshotPinChecker {
   }
 
   private static Map<String, SystemValue> listPins(Replica replica) {
-    return replica.getState().listSystemValues(PinnedCheckpoints.KEY_PREFIX);
+    return replica.getState().listSystemValues(SystemKeys.SNAPSHOT_PIN_PREFIX);
   }
 
   private static PinKey createKey(Replica replica, String key) {

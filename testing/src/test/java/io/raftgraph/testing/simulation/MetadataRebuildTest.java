@@ -3,9 +3,9 @@ package io.raftgraph.testing.simulation;
 import static io.raftgraph.testing.simulation.Scheduler.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.raftgraph.engine.metadata.MetadataKeys;
 import io.raftgraph.engine.metadata.MetadataStore;
 import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.wire.SystemKeys;
 import io.raftgraph.graph.state.SystemValue;
 import io.raftgraph.protocol.v1.Credential;
 import io.raftgraph.protocol.v1.EdgeTtl;
@@ -26,7 +26,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rebuilds the metadata group on node 3, which has missed changes. */
 class MetadataRebuildTest {
-
   private final ScriptedShard shard = new ScriptedShard(Map.of());
   @AutoClose private final SimulatedCluster cluster = shard.cluster;
   private final Machine survivor = cluster.getMachine(3);
@@ -180,7 +179,7 @@ class MetadataRebuildTest {
   }
 
   private void storeCredential(String name, boolean isRevoked) {
-    String key = MetadataKeys.CREDENTIAL_PREFIX + name;
+    String key = SystemKeys.CREDENTIAL_PREFIX + name;
     shard.scheduler.runFor(SECOND_NS);
     SimulatedProcess process = cluster.getMachine(1).process;
     EngineLoop loop = process.getLoops().getFirst();
@@ -201,7 +200,7 @@ class MetadataRebuildTest {
 
   private boolean isRevoked(int nodeId, String name) {
     return ClientConnection.parseMessage(
-            Credential.parser(), readCache(nodeId, MetadataKeys.CREDENTIAL_PREFIX + name))
+            Credential.parser(), readCache(nodeId, SystemKeys.CREDENTIAL_PREFIX + name))
         .getRevoked();
   }
 

@@ -5,7 +5,7 @@ import static io.raftgraph.testing.simulation.Scheduler.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raftgraph.engine.runtime.EngineLoop;
-import io.raftgraph.engine.runtime.MessageType;
+import io.raftgraph.engine.wire.MessageType;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -18,7 +18,9 @@ import org.junit.jupiter.api.Test;
 class ProbeRateTest {
   private static final int NODE_COUNT = 81;
   private static final int PROBE_TYPE_ID = 3;
-  private static final MessageType UNHANDLED_TYPE = new MessageType(255);
+
+  /** A call type, which has no handler as a message. */
+  private static final MessageType UNHANDLED_TYPE = MessageType.CLAIM_PING;
 
   private final Scheduler scheduler = new Scheduler(new SplittableRandom(1));
 

@@ -4,8 +4,8 @@ import static io.raftgraph.testing.simulation.Scheduler.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raftgraph.engine.runtime.EngineLoop;
-import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.ShardCall;
+import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.v1.ErrorCode;
 import java.util.ArrayList;
@@ -14,7 +14,8 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class ShardCallsTest {
-  private static final MessageType CALL_TYPE = new MessageType(255);
+  /** A message type, which has no handler as a call. */
+  private static final MessageType CALL_TYPE = MessageType.LEADERSHIP_REQUEST;
 
   @Test
   void callTriesEveryReplicaIfItsFirstNodeHasNone() {

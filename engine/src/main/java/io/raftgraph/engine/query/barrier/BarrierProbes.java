@@ -1,9 +1,9 @@
 package io.raftgraph.engine.query.barrier;
 
 import io.raftgraph.engine.runtime.EngineLoop;
-import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.Messenger;
 import io.raftgraph.engine.shard.LogReport;
+import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.ArrayDeque;
@@ -20,9 +20,6 @@ import org.agrona.collections.Int2ObjectHashMap;
  * after the read began. So safety depends on no clock. Owned by one loop.
  */
 final class BarrierProbes {
-  private static final MessageType PROBE = new MessageType(82);
-  private static final MessageType REPORT = new MessageType(83);
-
   /** While a probe is unanswered, the next waits for this long. */
   private static final long PROBE_GAP_NS = TimeUnit.MILLISECONDS.toNanos(1);
 
@@ -88,10 +85,13 @@ final class BarrierProbes {
     this.incarnation = loop.getRandom().nextLong();
     Messenger messenger = loop.getMessenger();
     messenger.register(
-        PROBE,
+        MessageType.BARRIER_PROBE,
         (senderNode, senderLoop, _, probe) ->
-            writeReports(probe, messenger.sendToLoop(senderNode, senderLoop, REPORT)));
-    messenger.register(REPORT, (senderNode, _, _, reports) -> readReports(senderNode, reports));
+            writeReports(
+                probe, messenger.sendToLoop(senderNode, senderLoop, MessageType.BARRIER_REPORT)));
+    messenger.register(
+        MessageType.BARRIER_REPORT,
+        (senderNode, _, _, reports) -> readReports(senderNode, reports));
   }
 
   /** Returns the first round whose probes are sent after this call. */
@@ -148,7 +148,8 @@ final class BarrierProbes {
   private void sendProbe(Peer peer, long round) {
     peer.sentRound = round;
     peer.nextSendNs = loop.getNowNs() + PROBE_GAP_NS;
-    WireWriter probe = loop.getMessenger().sendToLoop(peer.nodeId, Messenger.ANY_LOOP, PROBE);
+    WireWriter probe =
+        loop.getMessenger().sendToLoop(peer.nodeId, Messenger.ANY_LOOP, MessageType.BARRIER_PROBE);
     probe.writeLong(incarnation).writeVarint(round);
     for (int index = 0; index < peer.queuedReplicas.size(); index++) {
       RemoteReplica replica = peer.queuedReplicas.get(index);

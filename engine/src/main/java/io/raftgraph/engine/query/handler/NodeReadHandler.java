@@ -6,9 +6,9 @@ import io.raftgraph.engine.query.barrier.ReadBarrier;
 import io.raftgraph.engine.query.buffer.ScratchBuffers;
 import io.raftgraph.engine.runtime.Caller;
 import io.raftgraph.engine.runtime.EngineLoop;
-import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.shard.ReplicaView;
 import io.raftgraph.engine.shard.ReplicaViews;
+import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.traversal.CacheReader;
 import io.raftgraph.graph.traversal.LocalRead;
@@ -27,8 +27,6 @@ import java.util.ArrayDeque;
  * <p>A reply has a status per item, and may end early. Nothing is sliced.
  */
 public final class NodeReadHandler {
-  public static final MessageType READ = new MessageType(84);
-
   /** Followed by the number of examined edges and the record. */
   public static final int ANSWERED = 0;
 
@@ -147,7 +145,7 @@ public final class NodeReadHandler {
     this.cacheReader = new CacheReader(operator, views.getListCache(), loop.getIndex());
     this.prefetcher = new NodeReadPrefetcher(views, shardCount, loop.getNode().getFailures());
     this.barrier = barrier;
-    loop.getCalls().register(READ, this::onCall);
+    loop.getCalls().register(MessageType.NODE_READ, this::onCall);
   }
 
   /** Answers {@code client} after this call has returned. */

@@ -10,11 +10,11 @@ import io.raftgraph.engine.query.limit.SliceScheduler;
 import io.raftgraph.engine.query.request.ReadOptions;
 import io.raftgraph.engine.runtime.Caller;
 import io.raftgraph.engine.runtime.EngineLoop;
-import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.shard.BookmarkPositions;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.shard.Waiter;
+import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.graph.store.EdgePrefetcher;
 import io.raftgraph.graph.store.GraphStore;
 import io.raftgraph.graph.traversal.LocalRead;
@@ -34,9 +34,6 @@ import org.jspecify.annotations.Nullable;
  * and runs a {@link LocalRead} on it.
  */
 public final class ShardReadHandler {
-  public static final MessageType READ = new MessageType(80);
-  public static final MessageType BULK_READ = new MessageType(81, true);
-
   public static final int READ_INDEX_READ = 0;
   public static final int FOLLOWER_READ = 1;
   public static final int BARRIER_READ = 2;
@@ -337,8 +334,8 @@ public final class ShardReadHandler {
   }
 
   public void register() {
-    replicas.registerCallHandler(READ, this::onCall);
-    replicas.registerCallHandler(BULK_READ, this::onCall);
+    replicas.registerCallHandler(MessageType.SHARD_READ, this::onCall);
+    replicas.registerCallHandler(MessageType.BULK_SHARD_READ, this::onCall);
   }
 
   /** Reserves the memory of a large reply until this cycle's messages are sent. */

@@ -11,6 +11,7 @@ import io.raftgraph.engine.query.routing.ShardGrouper;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.runtime.Topology;
+import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.protocol.HedgePolicy;
 import io.raftgraph.protocol.ShardRouting;
 import io.raftgraph.protocol.v1.ErrorDetail;
@@ -116,7 +117,7 @@ public final class NodeScatter implements Runnable, HopHedger.HedgedHop {
       execution.countMessage();
       if (node != loop.getNodeId()) {
         loop.getCalls()
-            .callAnyLoop(node, NodeReadHandler.READ, loop.getNowNs() + 2 * getTimeoutNs(), this);
+            .callAnyLoop(node, MessageType.NODE_READ, loop.getNowNs() + 2 * getTimeoutNs(), this);
         return;
       }
       long[] hashes = vertexHashes;

@@ -6,8 +6,8 @@ import io.raftgraph.engine.query.buffer.SliceTable;
 import io.raftgraph.engine.query.execution.QueryBudget;
 import io.raftgraph.engine.query.execution.QueryExecution;
 import io.raftgraph.engine.query.handler.ShardReadHandler;
-import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.ShardCall;
+import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.graph.traversal.LocalRead;
 import io.raftgraph.protocol.ShardRouting;
 import io.raftgraph.protocol.v1.Consistency;
@@ -217,7 +217,7 @@ public final class Scatter {
     partitions = new ArrayList<>();
     execution.runSlices(
         maxCost -> partitionItems(fixedShard, maxCost),
-        () -> sendInParallel(ShardReadHandler.READ, partitions.size()));
+        () -> sendInParallel(MessageType.SHARD_READ, partitions.size()));
   }
 
   private void writeRequestHeader(int shard, WireWriter output) {
@@ -316,10 +316,10 @@ public final class Scatter {
       onComplete.accept(getRecords());
     } else if (!budget.hasPermit()) {
       execution.runAsLargeRead(
-          () -> sendInParallel(ShardReadHandler.READ, partitions.size() - sentCount));
+          () -> sendInParallel(MessageType.SHARD_READ, partitions.size() - sentCount));
     } else if (partitions.get(sentCount).isParallel) {
       sendInParallel(
-          ShardReadHandler.BULK_READ,
+          MessageType.BULK_SHARD_READ,
           (int)
               partitions.subList(sentCount, partitions.size()).stream()
                   .takeWhile(partition -> partition.isParallel)
@@ -327,7 +327,7 @@ public final class Scatter {
     } else {
       Partition remainder = partitions.get(sentCount);
       remainder.maxBytes = Math.min(remainder.maxBytes, remainingBytes);
-      sendPartitions(ShardReadHandler.BULK_READ, 1);
+      sendPartitions(MessageType.BULK_SHARD_READ, 1);
     }
   }
 

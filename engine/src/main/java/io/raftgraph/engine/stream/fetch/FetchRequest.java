@@ -4,6 +4,7 @@ import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.engine.stream.StreamCalls;
+import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.protocol.ResumeToken;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.wire.WireReader;
@@ -79,7 +80,7 @@ public record FetchRequest(
         .callNodeThenAnyReplica(
             firstNode,
             position.shard(),
-            StreamCalls.FETCH,
+            MessageType.FETCH_CHANGES,
             loop.getNowNs() + StreamCalls.TIMEOUT_NS,
             call);
   }

@@ -6,11 +6,11 @@ import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.ReplicaListener;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.shard.Waiter;
-import io.raftgraph.engine.stream.StreamCalls;
 import io.raftgraph.engine.stream.StreamErrors;
 import io.raftgraph.engine.stream.StreamSettings;
 import io.raftgraph.engine.stream.position.GroupPositions;
 import io.raftgraph.engine.stream.snapshot.SnapshotViews;
+import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.raft.Entry;
@@ -55,7 +55,7 @@ public final class FetchService implements ReplicaListener {
     FetchService service = new FetchService(loop, sharedState, history, views);
 
     replicas.addListener(service);
-    replicas.registerCallHandler(StreamCalls.FETCH, service::handleFetch);
+    replicas.registerCallHandler(MessageType.FETCH_CHANGES, service::handleFetch);
     loop.scheduleRepeating(TICK_INTERVAL_NS, service::runTick);
     loop.scheduleRepeating(
         TICK_INTERVAL_NS, new ReplicaAdvisor(loop, replicas, sharedState)::checkReplicas);

@@ -10,8 +10,8 @@ import io.raftgraph.engine.runtime.Platform;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.shard.Waiter;
-import io.raftgraph.engine.stream.StreamCalls;
 import io.raftgraph.engine.stream.StreamErrors;
+import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.graph.log.EntryReader;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.ResumeToken;
@@ -40,19 +40,19 @@ public final class PositionFinder {
     PositionFinder finder = new PositionFinder(clock, fetches);
 
     replicas.registerCallHandler(
-        StreamCalls.FIND_LATEST,
+        MessageType.FIND_LATEST,
         (replica, caller, _) ->
             replica.awaitLeaderRead(
                 Waiter.of(() -> getLatest(replica).writeTo(caller.reply()), caller::redirect)));
     replicas.registerCallHandler(
-        StreamCalls.FIND_EARLIEST,
+        MessageType.FIND_EARLIEST,
         (replica, caller, _) -> {
           if (fetches.checkServing(replica, caller)) {
             getEarliest(replica).writeTo(caller.reply());
           }
         });
     replicas.registerCallHandler(
-        StreamCalls.FIND_TIME,
+        MessageType.FIND_TIME,
         (replica, caller, input) -> finder.handleFindTime(replica, caller, input.readLong()));
   }
 

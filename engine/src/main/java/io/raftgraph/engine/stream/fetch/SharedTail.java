@@ -3,6 +3,7 @@ package io.raftgraph.engine.stream.fetch;
 import io.raftgraph.engine.retention.RetentionFloor;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.stream.position.GroupPositions;
+import io.raftgraph.engine.wire.SystemKeys;
 import io.raftgraph.graph.state.ShardState;
 import io.raftgraph.graph.state.SystemValue;
 import io.raftgraph.graph.state.SystemValueListener;
@@ -37,7 +38,7 @@ public final class SharedTail implements SystemValueListener {
     historyId = replica.getHistoryId();
     cache = new TailCache(replica.getAppliedIndex() + 1);
     floorSequence = RetentionFloor.read(state).sequence();
-    state.listSystemValues(GroupPositions.KEY_PREFIX).forEach(this::updateEpoch);
+    state.listSystemValues(SystemKeys.GROUP_POSITION_PREFIX).forEach(this::updateEpoch);
   }
 
   /**
@@ -105,16 +106,16 @@ public final class SharedTail implements SystemValueListener {
 
   @Override
   public void onSystemValueApplied(long index, String key, @Nullable SystemValue value) {
-    if (key.equals(RetentionFloor.KEY)) {
+    if (key.equals(SystemKeys.RETENTION_FLOOR)) {
       floorSequence = RetentionFloor.read(state).sequence();
-    } else if (key.startsWith(GroupPositions.KEY_PREFIX)) {
+    } else if (key.startsWith(SystemKeys.GROUP_POSITION_PREFIX)) {
       updateEpoch(key, value);
     }
   }
 
   private void updateEpoch(String key, @Nullable SystemValue value) {
     epochsByGroup.compute(
-        key.substring(GroupPositions.KEY_PREFIX.length()),
+        key.substring(SystemKeys.GROUP_POSITION_PREFIX.length()),
         (_, _) -> value == null ? null : GroupPositions.decodeEpoch(value));
   }
 }

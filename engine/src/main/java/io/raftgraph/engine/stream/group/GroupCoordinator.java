@@ -2,17 +2,16 @@ package io.raftgraph.engine.stream.group;
 
 import static java.util.Objects.requireNonNull;
 
-import io.raftgraph.engine.metadata.GroupKeys;
 import io.raftgraph.engine.runtime.EngineLoop;
-import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.RecoveryPlans;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.shard.Waiter;
 import io.raftgraph.engine.stream.LeaderCommand;
-import io.raftgraph.engine.stream.StreamCalls;
 import io.raftgraph.engine.stream.StreamErrors;
 import io.raftgraph.engine.stream.StreamSettings;
+import io.raftgraph.engine.wire.MessageType;
+import io.raftgraph.engine.wire.SystemKeys;
 import io.raftgraph.graph.state.SystemValue;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ErrorCode;
@@ -41,13 +40,7 @@ import org.slf4j.LoggerFactory;
  * adds up over leaders that each last less than the session timeout.
  */
 public final class GroupCoordinator {
-  static final MessageType CHECK_CLAIM = new MessageType(180);
-  static final MessageType SET_FILTER = new MessageType(181);
-
   private static final Logger LOG = LoggerFactory.getLogger(GroupCoordinator.class);
-
-  /** Holds how long a member with overdue heartbeats has been silent, for the next leader. */
-  private static final String SILENCE_KEY_PREFIX = "group-silence/";
 
   private static final int OVERDUE_HEARTBEAT_COUNT = 2;
 
@@ -82,26 +75,26 @@ public final class GroupCoordinator {
 
   public static void install(EngineLoop loop, Replicas replicas) {
     GroupCoordinator coordinator = new GroupCoordinator(loop);
-    LeaderCommand.register(replicas, StreamCalls.JOIN_GROUP, coordinator::joinGroup);
+    LeaderCommand.register(replicas, MessageType.JOIN_GROUP, coordinator::joinGroup);
     LeaderCommand.register(
         replicas,
-        StreamCalls.LEAVE_GROUP,
+        MessageType.LEAVE_GROUP,
         (replica, request, _) ->
             coordinator.removeMember(replica, request.readString(), request.readString()));
     LeaderCommand.register(
         replicas,
-        StreamCalls.GET_GROUP,
+        MessageType.GET_GROUP,
         (replica, request, reply) -> getGroup(replica, request.readString()).writeTo(reply));
     LeaderCommand.register(
         replicas,
-        StreamCalls.LIST_GROUPS,
+        MessageType.LIST_GROUPS,
         (replica, _, reply) -> coordinator.listGroups(replica, reply));
-    LeaderCommand.register(replicas, StreamCalls.FENCE_GROUP, GroupCoordinator::fenceGroup);
-    LeaderCommand.register(replicas, CHECK_CLAIM, GroupCoordinator::checkClaim);
-    LeaderCommand.register(replicas, SET_FILTER, GroupCoordinator::setFilter);
+    LeaderCommand.register(replicas, MessageType.FENCE_GROUP, GroupCoordinator::fenceGroup);
+    LeaderCommand.register(replicas, MessageType.CHECK_GROUP_CLAIM, GroupCoordinator::checkClaim);
+    LeaderCommand.register(replicas, MessageType.SET_GROUP_FILTER, GroupCoordinator::setFilter);
     LeaderCommand.register(
         replicas,
-        StreamCalls.DELETE_GROUP,
+        MessageType.DELETE_GROUP,
         (replica, request, _) ->
             coordinator.deleteGroup(replica, request.readString(), request.readVarint()));
     loop.scheduleRepeating(
@@ -140,7 +133,7 @@ public final class GroupCoordinator {
   private void joinGroup(Replica replica, WireReader input, WireWriter reply) {
     JoinGroupRequest request = input.readMessage(JoinGroupRequest.parser());
     SubscribeRequest start = input.readMessage(SubscribeRequest.parser());
-    String tokensKey = GroupKeys.START_TOKENS_PREFIX + request.getGroup();
+    String tokensKey = SystemKeys.GROUP_START_TOKENS_PREFIX + request.getGroup();
     GroupState state = findGroup(replica, request.getGroup());
     GroupFilter filter = request.hasFilter() ? GroupFilter.fromMessage(request.getFilter()) : null;
     if (state != null && filter != null) {
@@ -266,8 +259,8 @@ public final class GroupCoordinator {
   }
 
   static List<String> listGroupNames(Replica replica) {
-    return replica.getState().listSystemValues(GroupKeys.STATE_PREFIX).keySet().stream()
-        .map(key -> key.substring(GroupKeys.STATE_PREFIX.length()))
+    return replica.getState().listSystemValues(SystemKeys.GROUP_STATE_PREFIX).keySet().stream()
+        .map(key -> key.substring(SystemKeys.GROUP_STATE_PREFIX.length()))
         .toList();
   }
 
@@ -352,9 +345,10 @@ public final class GroupCoordinator {
     replica
         .getEvaluator()
         .setSystemValue(
-            GroupKeys.DELETED_GENERATION, new WireWriter().writeLong(generation).toByteArray());
-    replica.getEvaluator().setSystemValue(GroupKeys.STATE_PREFIX + group, null);
-    replica.getEvaluator().setSystemValue(GroupKeys.START_TOKENS_PREFIX + group, null);
+            SystemKeys.DELETED_GROUP_GENERATION,
+            new WireWriter().writeLong(generation).toByteArray());
+    replica.getEvaluator().setSystemValue(SystemKeys.GROUP_STATE_PREFIX + group, null);
+    replica.getEvaluator().setSystemValue(SystemKeys.GROUP_START_TOKENS_PREFIX + group, null);
   }
 
   private void expireSessions(@Nullable Replica replica) {
@@ -414,7 +408,7 @@ public final class GroupCoordinator {
   }
 
   private static String createSilenceKey(String group, String member) {
-    return SILENCE_KEY_PREFIX + group + "/" + member;
+    return SystemKeys.GROUP_SILENCE_PREFIX + group + "/" + member;
   }
 
   /**
@@ -448,12 +442,13 @@ public final class GroupCoordinator {
   }
 
   private static long getDeletedGeneration(Replica replica) {
-    SystemValue value = replica.getEvaluator().getSystemValue(GroupKeys.DELETED_GENERATION);
+    SystemValue value = replica.getEvaluator().getSystemValue(SystemKeys.DELETED_GROUP_GENERATION);
     return value == null ? 0 : new WireReader(value.bytes()).readLong();
   }
 
   private static @Nullable GroupState findGroup(Replica replica, String group) {
-    SystemValue value = replica.getEvaluator().getSystemValue(GroupKeys.STATE_PREFIX + group);
+    SystemValue value =
+        replica.getEvaluator().getSystemValue(SystemKeys.GROUP_STATE_PREFIX + group);
     return value == null
         ? null
         : GroupState.decode(value.bytes())
@@ -467,13 +462,13 @@ public final class GroupCoordinator {
           ErrorCode.INVALID_ARGUMENT, "group " + group + " does not exist");
     }
     SystemValue tokens =
-        replica.getEvaluator().getSystemValue(GroupKeys.START_TOKENS_PREFIX + group);
+        replica.getEvaluator().getSystemValue(SystemKeys.GROUP_START_TOKENS_PREFIX + group);
     return new GroupDefinition(
         state, tokens == null ? List.of() : GroupDefinition.decodeTokens(tokens.bytes()));
   }
 
   private static void saveGroup(Replica replica, String group, GroupState state) {
-    replica.getEvaluator().setSystemValue(GroupKeys.STATE_PREFIX + group, state.encode());
+    replica.getEvaluator().setSystemValue(SystemKeys.GROUP_STATE_PREFIX + group, state.encode());
   }
 
   private static RaftGraphException createInUseError(String group) {

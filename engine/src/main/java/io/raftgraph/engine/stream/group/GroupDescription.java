@@ -5,11 +5,11 @@ import io.raftgraph.engine.retention.RetentionPolicies;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.stream.ChangeFilter;
 import io.raftgraph.engine.stream.CompletionCounter;
-import io.raftgraph.engine.stream.StreamCalls;
 import io.raftgraph.engine.stream.StreamSettings;
 import io.raftgraph.engine.stream.fetch.FetchOptions;
 import io.raftgraph.engine.stream.fetch.FetchReply;
 import io.raftgraph.engine.stream.fetch.FetchRequest;
+import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.ResumeToken;
 import io.raftgraph.protocol.v1.Change;
@@ -57,7 +57,7 @@ final class GroupDescription {
       Consumer<ErrorDetail> onFailure) {
     GroupEndpoints.callCoordinator(
         loop,
-        StreamCalls.GET_GROUP,
+        MessageType.GET_GROUP,
         group,
         new GroupDescription(loop, clock, policies, group, onDone, onFailure)::describeShards,
         onFailure);

@@ -4,7 +4,6 @@ import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.engine.retention.RetentionPolicies;
 import io.raftgraph.engine.runtime.Endpoints;
 import io.raftgraph.engine.runtime.EngineLoop;
-import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.RequestContext;
 import io.raftgraph.engine.stream.CompletionCounter;
 import io.raftgraph.engine.stream.StreamCalls;
@@ -12,6 +11,7 @@ import io.raftgraph.engine.stream.StreamErrors;
 import io.raftgraph.engine.stream.position.GroupPosition;
 import io.raftgraph.engine.stream.position.GroupPositions.Command;
 import io.raftgraph.engine.stream.snapshot.SnapshotPins;
+import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.ResumeToken;
 import io.raftgraph.protocol.v1.AcknowledgeRequest;
@@ -62,7 +62,7 @@ public final class GroupEndpoints {
         RenewSnapshotRequest.class, (_, context) -> context.respond(EMPTY_RESPONSE, 0, 0));
     endpoints.register(
         ListGroupsRequest.class,
-        (_, context) -> groups.forwardToCoordinator(StreamCalls.LIST_GROUPS, _ -> {}, context));
+        (_, context) -> groups.forwardToCoordinator(MessageType.LIST_GROUPS, _ -> {}, context));
     endpoints.register(DescribeGroupRequest.class, groups::describeGroup);
     endpoints.register(ResetGroupRequest.class, groups::resetGroup);
     endpoints.register(UpdateGroupRequest.class, groups::updateGroup);
@@ -116,7 +116,7 @@ public final class GroupEndpoints {
     StreamCalls.callLeader(
         loop,
         loop.getTopology().getMetadataShard(),
-        StreamCalls.JOIN_GROUP,
+        MessageType.JOIN_GROUP,
         output -> startTokens.accept(output.writeMessage(request).writeMessage(requestedStart)),
         reply -> {
           if (reply.readBoolean()) {
@@ -145,7 +145,7 @@ public final class GroupEndpoints {
     StreamErrors.checkName("group", request.getGroup());
     StreamErrors.checkName("member_id", request.getMemberId());
     forwardToCoordinator(
-        StreamCalls.LEAVE_GROUP,
+        MessageType.LEAVE_GROUP,
         output -> output.writeString(request.getGroup()).writeString(request.getMemberId()),
         context);
   }
@@ -218,7 +218,7 @@ public final class GroupEndpoints {
             StreamCalls.callLeader(
                 loop,
                 loop.getTopology().getMetadataShard(),
-                GroupCoordinator.SET_FILTER,
+                MessageType.SET_GROUP_FILTER,
                 output -> filter.writeTo(output.writeString(group).writeVarint(epoch)),
                 _ -> context.respond(EMPTY_RESPONSE, 0, 0),
                 onFailure);
@@ -239,7 +239,7 @@ public final class GroupEndpoints {
       String group, Consumer<GroupDefinition> onFenced, RequestContext context) {
     callCoordinator(
         loop,
-        StreamCalls.FENCE_GROUP,
+        MessageType.FENCE_GROUP,
         group,
         definition -> Endpoints.deferCommand(loop, context, () -> onFenced.accept(definition)),
         context::fail);
@@ -310,7 +310,7 @@ public final class GroupEndpoints {
           StreamCalls.callLeader(
               loop,
               loop.getTopology().getMetadataShard(),
-              StreamCalls.DELETE_GROUP,
+              MessageType.DELETE_GROUP,
               output -> output.writeString(group).writeVarint(epoch),
               _ -> deletePositions(group, epoch, () -> context.respond(EMPTY_RESPONSE, 0, 0)),
               context::fail);

@@ -7,6 +7,7 @@ import io.raftgraph.engine.stream.StreamCalls;
 import io.raftgraph.engine.stream.StreamErrors;
 import io.raftgraph.engine.stream.position.GroupPosition;
 import io.raftgraph.engine.stream.position.GroupPositions;
+import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.protocol.ResumeToken;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.SubscribeRequest;
@@ -64,7 +65,7 @@ record GroupPositionCalls(
     StreamCalls.callLeader(
         loop,
         shard,
-        StreamCalls.UPDATE_GROUP_POSITION,
+        MessageType.UPDATE_GROUP_POSITION,
         output ->
             output
                 .writeString(command.name())

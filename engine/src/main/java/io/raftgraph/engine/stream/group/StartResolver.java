@@ -1,12 +1,12 @@
 package io.raftgraph.engine.stream.group;
 
 import io.raftgraph.engine.runtime.EngineLoop;
-import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.stream.SnapshotCursor;
 import io.raftgraph.engine.stream.StreamCalls;
 import io.raftgraph.engine.stream.StreamErrors;
 import io.raftgraph.engine.stream.position.GroupPositions;
+import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.ResumeToken;
@@ -52,7 +52,7 @@ public record StartResolver(
       resolveToken(start, onResolved);
     } else if (start.hasFromTimeMs()) {
       findOnAnyReplica(
-          StreamCalls.FIND_TIME, output -> output.writeLong(start.getFromTimeMs()), onResolved);
+          MessageType.FIND_TIME, output -> output.writeLong(start.getFromTimeMs()), onResolved);
     } else {
       switch (start.getFrom()) {
         case EARLIEST -> pinEarliest(onResolved);
@@ -73,7 +73,7 @@ public record StartResolver(
 
   public void findLatest(Consumer<ResumeToken> onResolved) {
     StreamCalls.callLeader(
-        loop, shard, StreamCalls.FIND_LATEST, _ -> {}, readToken(onResolved), onFailure);
+        loop, shard, MessageType.FIND_LATEST, _ -> {}, readToken(onResolved), onFailure);
   }
 
   private void resolveToken(SubscribeRequest start, Consumer<ResumeToken> onResolved) {
@@ -103,17 +103,17 @@ public record StartResolver(
     long pinId = loop.getRandom().nextLong();
     onLogPinned.accept(pinId);
     Consumer<ErrorDetail> startUnpinned =
-        _ -> findOnAnyReplica(StreamCalls.FIND_EARLIEST, _ -> {}, onResolved);
+        _ -> findOnAnyReplica(MessageType.FIND_EARLIEST, _ -> {}, onResolved);
     StreamCalls.callLeader(
         loop,
         shard,
-        StreamCalls.CREATE_LOG_PIN,
+        MessageType.CREATE_LOG_PIN,
         output -> output.writeLong(pinId),
         _ ->
             StreamCalls.callLeader(
                 loop,
                 shard,
-                StreamCalls.FIND_EARLIEST,
+                MessageType.FIND_EARLIEST,
                 _ -> {},
                 readToken(onResolved),
                 startUnpinned),
@@ -125,13 +125,13 @@ public record StartResolver(
     StreamCalls.callLeader(
         loop,
         shard,
-        StreamCalls.CREATE_PIN,
+        MessageType.CREATE_PIN,
         output -> output.writeLong(pinId).writeBoolean(mustBeCurrent),
         _ ->
             StreamCalls.callLeader(
                 loop,
                 shard,
-                StreamCalls.FIND_SNAPSHOT,
+                MessageType.FIND_SNAPSHOT,
                 output -> output.writeLong(pinId),
                 readToken(onResolved),
                 onFailure),
@@ -188,7 +188,7 @@ public record StartResolver(
   private void claimShardIfNeeded(
       SubscribeRequest claim, Consumer<SubscribeRequest> onClaimed, Runnable onAlreadyClaimed) {
     callAnyReplica(
-        StreamCalls.GET_GROUP_EPOCH,
+        MessageType.GET_GROUP_EPOCH,
         output -> output.writeString(claim.getGroup()),
         reply -> {
           long storedEpoch = reply.readVarint();
@@ -246,7 +246,7 @@ public record StartResolver(
     loop.getCalls()
         .callLeader(
             loop.getTopology().getMetadataShard(),
-            GroupCoordinator.CHECK_CLAIM,
+            MessageType.CHECK_GROUP_CLAIM,
             loop.getNowNs() + coordinatorTimeoutNs,
             call);
   }

@@ -4,10 +4,11 @@ import io.raftgraph.engine.clock.UptimeClock;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.stream.LeaderCommand;
-import io.raftgraph.engine.stream.StreamCalls;
 import io.raftgraph.engine.stream.StreamErrors;
 import io.raftgraph.engine.stream.snapshot.SnapshotPin;
 import io.raftgraph.engine.stream.snapshot.SnapshotPins;
+import io.raftgraph.engine.wire.MessageType;
+import io.raftgraph.engine.wire.SystemKeys;
 import io.raftgraph.graph.state.SystemValue;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.ResumeToken;
@@ -43,21 +44,21 @@ public final class GroupPositions {
     DELETE
   }
 
-  public static final String KEY_PREFIX = "group-position/";
-
   private GroupPositions() {}
 
   public static void install(Replicas replicas, UptimeClock uptime) {
     LeaderCommand.register(
         replicas,
-        StreamCalls.UPDATE_GROUP_POSITION,
+        MessageType.UPDATE_GROUP_POSITION,
         (replica, request, reply) -> executeCommand(replica, uptime, request, reply));
     replicas.registerCallHandler(
-        StreamCalls.GET_GROUP_EPOCH,
+        MessageType.GET_GROUP_EPOCH,
         (replica, caller, request) -> {
           GroupPosition stored =
               GroupPosition.decode(
-                  replica.getState().getSystemValue(KEY_PREFIX + request.readString()));
+                  replica
+                      .getState()
+                      .getSystemValue(SystemKeys.GROUP_POSITION_PREFIX + request.readString()));
           caller.reply().writeVarint(stored.getEpoch()).writeLong(stored.getFilterDigest());
         });
   }
@@ -68,7 +69,7 @@ public final class GroupPositions {
   }
 
   public static long getAppliedEpoch(Replica replica, String group) {
-    return decodeEpoch(replica.getState().getSystemValue(KEY_PREFIX + group));
+    return decodeEpoch(replica.getState().getSystemValue(SystemKeys.GROUP_POSITION_PREFIX + group));
   }
 
   public static long decodeEpoch(@Nullable SystemValue position) {
@@ -78,7 +79,7 @@ public final class GroupPositions {
   private static void executeCommand(
       Replica replica, UptimeClock uptime, WireReader request, WireWriter reply) {
     Command command = Command.valueOf(request.readString());
-    String key = KEY_PREFIX + request.readString();
+    String key = SystemKeys.GROUP_POSITION_PREFIX + request.readString();
     long epoch = request.readVarint();
     long createdGeneration = request.readVarint();
     long filterDigest = request.readLong();

@@ -1,7 +1,7 @@
 package io.raftgraph.engine.stream.snapshot;
 
-import io.raftgraph.engine.shard.PinnedCheckpoints;
 import io.raftgraph.engine.stream.SnapshotCursor;
+import io.raftgraph.engine.wire.SystemKeys;
 import io.raftgraph.graph.state.SystemValue;
 import io.raftgraph.protocol.ResumeToken;
 import io.raftgraph.protocol.wire.MalformedDataException;
@@ -21,14 +21,13 @@ import io.raftgraph.protocol.wire.WireWriter;
  * @param isActive false after the release, when a new snapshot may evict it
  */
 public record SnapshotPin(long index, long startUptimeMs, long writeUptimeMs, boolean isActive) {
-  static final String KEY_PREFIX = PinnedCheckpoints.KEY_PREFIX;
   private static final int FORMAT_VERSION = 4;
 
   /** The times of a pin from before format 4, which held wall times, until a leader sets them. */
   private static final long UNKNOWN_UPTIME = -1;
 
   public static String createKey(long pinId) {
-    return KEY_PREFIX + Long.toHexString(pinId);
+    return SystemKeys.SNAPSHOT_PIN_PREFIX + Long.toHexString(pinId);
   }
 
   /** Returns the id of the pin that {@code token} names, or 0. */

@@ -14,6 +14,8 @@ import io.raftgraph.engine.stream.SnapshotCursor;
 import io.raftgraph.engine.stream.StreamCalls;
 import io.raftgraph.engine.stream.StreamErrors;
 import io.raftgraph.engine.stream.StreamSettings;
+import io.raftgraph.engine.wire.MessageType;
+import io.raftgraph.engine.wire.SystemKeys;
 import io.raftgraph.graph.state.SystemValue;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.ResumeToken;
@@ -65,16 +67,16 @@ public final class SnapshotPins {
     SnapshotPins pins = new SnapshotPins(loop, clock, views, isAnyDiskAtReserve);
     LeaderCommand.register(
         replicas,
-        StreamCalls.CREATE_PIN,
+        MessageType.CREATE_PIN,
         (replica, request, _) ->
             pins.createPin(replica, request.readLong(), request.readBoolean()));
     LeaderCommand.register(
         replicas,
-        StreamCalls.RELEASE_PIN,
+        MessageType.RELEASE_PIN,
         (replica, request, _) -> releasePin(replica, request.readLong(), clock.getUptime()));
     LeaderCommand.register(
         replicas,
-        StreamCalls.FIND_SNAPSHOT,
+        MessageType.FIND_SNAPSHOT,
         (replica, request, reply) -> pins.findStart(replica, request.readLong()).writeTo(reply));
     loop.scheduleRepeating(EXPIRY_INTERVAL_NS, () -> replicas.getAll().forEach(pins::expirePins));
   }
@@ -90,7 +92,7 @@ public final class SnapshotPins {
     StreamCalls.callLeader(
         loop,
         token.shard(),
-        StreamCalls.RELEASE_PIN,
+        MessageType.RELEASE_PIN,
         output -> output.writeLong(pinId),
         _ -> onDone.run(),
         onFailure);
@@ -243,7 +245,7 @@ public final class SnapshotPins {
 
   private void expirePins(Replica replica) {
     if (replica.isLeader()
-        && !replica.getState().listSystemValues(SnapshotPin.KEY_PREFIX).isEmpty()) {
+        && !replica.getState().listSystemValues(SystemKeys.SNAPSHOT_PIN_PREFIX).isEmpty()) {
       replica.awaitWritable(Waiter.of(() -> deleteExpiredPins(replica), () -> {}));
       if (isAnyDiskAtReserve.test(replica.getShard())) {
         views
@@ -274,7 +276,7 @@ public final class SnapshotPins {
     Map<String, SnapshotPin> pins = new TreeMap<>();
     leader
         .getEvaluator()
-        .listSystemValues(SnapshotPin.KEY_PREFIX)
+        .listSystemValues(SystemKeys.SNAPSHOT_PIN_PREFIX)
         .forEach((key, value) -> pins.put(key, SnapshotPin.decode(value)));
     return pins;
   }

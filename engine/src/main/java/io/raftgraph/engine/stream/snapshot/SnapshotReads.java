@@ -8,6 +8,7 @@ import io.raftgraph.engine.shard.Waiter;
 import io.raftgraph.engine.stream.CompletionCounter;
 import io.raftgraph.engine.stream.StreamCalls;
 import io.raftgraph.engine.stream.StreamSettings;
+import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.protocol.ResumeToken;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.BitSet;
@@ -39,7 +40,7 @@ public final class SnapshotReads {
     this.loop = loop;
     this.windowNs = loop.getSettings().get(StreamSettings.SNAPSHOT_LEASE).toNanos();
     replicas.registerCallHandler(
-        StreamCalls.LIST_READ_PINS,
+        MessageType.LIST_READ_PINS,
         (replica, caller, _) -> {
           WireWriter reply = caller.reply();
           lastReadNsByPin.keySet().stream()
@@ -47,7 +48,7 @@ public final class SnapshotReads {
               .forEach(pin -> reply.writeLong(pin.pinId()));
         });
     replicas.registerCallHandler(
-        StreamCalls.RECORD_PIN_READ,
+        MessageType.RECORD_PIN_READ,
         (replica, caller, request) -> {
           recordRead(replica.getShard(), request.readLong());
           caller.reply();
@@ -59,7 +60,7 @@ public final class SnapshotReads {
     loop.getCalls()
         .callAnyReplica(
             token.shard(),
-            StreamCalls.RECORD_PIN_READ,
+            MessageType.RECORD_PIN_READ,
             loop.getNowNs() + StreamCalls.TIMEOUT_NS,
             ShardCall.of(output -> output.writeLong(SnapshotPin.getId(token)), _ -> {}, _ -> {}));
   }
@@ -111,7 +112,7 @@ public final class SnapshotReads {
               _ -> counter.succeed());
       loop.getCalls()
           .callNode(
-              nodeId, shard, StreamCalls.LIST_READ_PINS, loop.getNowNs() + QUERY_TIMEOUT_NS, call);
+              nodeId, shard, MessageType.LIST_READ_PINS, loop.getNowNs() + QUERY_TIMEOUT_NS, call);
     }
   }
 }

@@ -10,6 +10,7 @@ import io.raftgraph.engine.shard.PinnedCheckpoints;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.ReplicaListener;
 import io.raftgraph.engine.shard.Replicas;
+import io.raftgraph.engine.wire.SystemKeys;
 import io.raftgraph.graph.store.Snapshot;
 import io.raftgraph.raft.Entry;
 import io.raftgraph.storage.ShardLog;
@@ -86,7 +87,7 @@ public final class SnapshotViews implements ReplicaListener {
         .getState()
         .addSystemValueListener(
             (_, key, _) -> {
-              if (key.startsWith(SnapshotPin.KEY_PREFIX)) {
+              if (key.startsWith(SystemKeys.SNAPSHOT_PIN_PREFIX)) {
                 shardsWithChangedPins.set(replica.getShard());
               }
             });

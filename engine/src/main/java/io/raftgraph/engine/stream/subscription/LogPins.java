@@ -9,6 +9,8 @@ import io.raftgraph.engine.shard.Waiter;
 import io.raftgraph.engine.stream.LeaderCommand;
 import io.raftgraph.engine.stream.StreamCalls;
 import io.raftgraph.engine.stream.StreamSettings;
+import io.raftgraph.engine.wire.MessageType;
+import io.raftgraph.engine.wire.SystemKeys;
 import io.raftgraph.graph.state.SystemValue;
 import io.raftgraph.protocol.wire.MalformedDataException;
 import io.raftgraph.protocol.wire.WireReader;
@@ -40,7 +42,6 @@ final class LogPins {
     }
   }
 
-  private static final String KEY_PREFIX = "pin/log/";
   private static final int FORMAT_VERSION = 1;
   private static final int MAX_PIN_COUNT = 1024;
 
@@ -61,11 +62,11 @@ final class LogPins {
     LogPins pins = new LogPins(loop, clock);
     LeaderCommand.register(
         replicas,
-        StreamCalls.CREATE_LOG_PIN,
+        MessageType.CREATE_LOG_PIN,
         (replica, request, _) -> pins.createPin(replica, request.readLong()));
     LeaderCommand.register(
         replicas,
-        StreamCalls.DELETE_LOG_PIN,
+        MessageType.DELETE_LOG_PIN,
         (replica, request, _) -> deletePin(replica, createKey(request.readLong())));
     loop.scheduleRepeating(EXPIRY_INTERVAL_NS, () -> replicas.getAll().forEach(pins::expirePins));
   }
@@ -75,7 +76,7 @@ final class LogPins {
     StreamCalls.callLeader(
         loop,
         shard,
-        StreamCalls.DELETE_LOG_PIN,
+        MessageType.DELETE_LOG_PIN,
         output -> output.writeLong(pinId),
         _ -> {},
         _ -> {});
@@ -83,7 +84,7 @@ final class LogPins {
 
   /** Without cluster time or beyond the limits, the stream starts without a pin. */
   private void createPin(Replica replica, long pinId) {
-    Map<String, SystemValue> pins = replica.getState().listSystemValues(KEY_PREFIX);
+    Map<String, SystemValue> pins = replica.getState().listSystemValues(SystemKeys.LOG_PIN_PREFIX);
     long index = RetentionFloor.read(replica.getState()).index();
     long nowMs = clock.getTimeMs();
     long holdStartMs =
@@ -101,7 +102,7 @@ final class LogPins {
   }
 
   private void expirePins(Replica replica) {
-    if (replica.isLeader() && replica.getState().hasSystemValues(KEY_PREFIX)) {
+    if (replica.isLeader() && replica.getState().hasSystemValues(SystemKeys.LOG_PIN_PREFIX)) {
       replica.awaitWritable(Waiter.of(() -> deleteExpiredPins(replica), () -> {}));
     }
   }
@@ -110,7 +111,7 @@ final class LogPins {
   private void deleteExpiredPins(Replica replica) {
     replica
         .getState()
-        .listSystemValues(KEY_PREFIX)
+        .listSystemValues(SystemKeys.LOG_PIN_PREFIX)
         .forEach(
             (key, value) -> {
               LogPin pin = LogPin.decode(value);
@@ -134,6 +135,6 @@ final class LogPins {
   }
 
   private static String createKey(long pinId) {
-    return KEY_PREFIX + Long.toHexString(pinId);
+    return SystemKeys.LOG_PIN_PREFIX + Long.toHexString(pinId);
   }
 }
