@@ -238,6 +238,18 @@ public final class RaftGraphClient implements AutoCloseable {
     submitEncoded(call);
   }
 
+  /**
+   * Sends {@code reads} as {@link #multiRead} does, with no message objects on either path. Each
+   * read gets its own result, and has the client's timeout.
+   */
+  public void sendEncodedReads(List<EncodedRead> reads) {
+    for (EncodedRead read : reads) {
+      submitEncoded(
+          new PendingCall(
+              read.type(), read.vertexHash(), read.request(), timeoutMs, read.handler()));
+    }
+  }
+
   private void submitEncoded(PendingCall call) {
     ErrorDetail refusal = dispatcher.submitCall(call);
     if (refusal != null) {
