@@ -10,6 +10,16 @@ def write_risk(client, risk):
     client.write(mutations=[put_vertex(vertex=VERTEX, properties={"risk": risk})])
 
 
+def test_traversal_index_has_the_form_of_a_schema_file(client):
+    index = {
+        "vertices": {"typed_account": ["risk"], "typed_card": []},
+        "edges": {"typed_use": {"directions": ["out"], "properties": [], "whole_edges": True}},
+    }
+    client.apply_schema(schema={**SCHEMA, "traversal_index": index})
+    assert client.get_schema()["schema"]["traversal_index"] == index
+    client.apply_schema(schema={})
+
+
 def test_schema_is_refused_with_examples_and_then_enforced(client):
     write_risk(client, "100")
     with pytest.raises(RaftGraphError, match="CONDITION_FAILED") as refusal:

@@ -65,6 +65,16 @@ public final class EntryDecoder {
     return change;
   }
 
+  /** Returns the current change with all of its fields. */
+  public ChangeView completeChange() {
+    return isPacked ? packed.completeChange() : change;
+  }
+
+  /** Returns the label of the current edge half. */
+  public Slice edgeLabel() {
+    return isPacked ? packed.edgeLabel() : change.label;
+  }
+
   /** Returns the id of the vertex whose row or edge list the current change belongs to. */
   Slice owner() {
     return isPacked ? packed.owner() : change.getOwner();

@@ -112,6 +112,10 @@ final class PackedRecords {
     return element.vertex;
   }
 
+  Slice edgeLabel() {
+    return element.label;
+  }
+
   Slice neighbor() {
     return element.neighbor;
   }

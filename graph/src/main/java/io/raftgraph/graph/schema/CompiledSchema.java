@@ -4,6 +4,7 @@ import io.raftgraph.graph.mutation.FieldChecks;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.PropertyType;
 import io.raftgraph.protocol.v1.Schema;
+import io.raftgraph.protocol.v1.TraversalIndexSchema;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
@@ -36,6 +37,7 @@ public final class CompiledSchema {
   private final Schema message;
   private final Labels vertices;
   private final Labels edges;
+  private final IndexLayout indexLayout;
 
   /** Throws a {@code RaftGraphException} that names the first invalid declaration, if any. */
   public CompiledSchema(Schema schema) {
@@ -43,11 +45,16 @@ public final class CompiledSchema {
     message = sortDeclarations(schema);
     vertices = new Labels(ElementKind.VERTEX, schema);
     edges = new Labels(ElementKind.EDGE, schema);
+    indexLayout = new IndexLayout(schema);
   }
 
   /** Returns the schema with sorted labels and names, so that equal ones have equal encodings. */
   public Schema getMessage() {
     return message;
+  }
+
+  public IndexLayout getIndexLayout() {
+    return indexLayout;
   }
 
   public boolean isStrict() {
@@ -117,7 +124,11 @@ public final class CompiledSchema {
   }
 
   private static Schema sortDeclarations(Schema schema) {
-    Schema.Builder sorted = schema.toBuilder().clearVertices().clearEdges();
+    Schema.Builder sorted = schema.toBuilder().clearVertices().clearEdges().clearTraversalIndex();
+    TraversalIndexSchema index = IndexLayout.sortDeclarations(schema.getTraversalIndex());
+    if (index.getSerializedSize() > 0) {
+      sorted.setTraversalIndex(index);
+    }
     new TreeMap<>(schema.getVerticesMap())
         .forEach(
             (label, vertex) ->

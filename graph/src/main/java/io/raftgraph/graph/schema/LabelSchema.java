@@ -35,7 +35,7 @@ public final class LabelSchema {
     return typesByName;
   }
 
-  private static PropertyType parseType(String typeName, String subject) {
+  static PropertyType parseType(String typeName, String subject) {
     return PropertyType.findBySchemaName(typeName)
         .orElseThrow(
             () ->

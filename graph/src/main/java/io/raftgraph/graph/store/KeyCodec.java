@@ -24,7 +24,7 @@ import org.agrona.UnsafeApi;
  * characters, so equal keys have equal stored forms. Conversions work on words of eight characters,
  * with the first in the low bits.
  */
-final class KeyCodec {
+public final class KeyCodec {
   // The high two bits of a header are its alphabet. Alphabet 0 has all bytes.
   private static final int HEXADECIMAL = 1;
   private static final int BASE64 = 2;
@@ -61,7 +61,7 @@ final class KeyCodec {
   private KeyCodec() {}
 
   /** Appends the stored form of {@code key}. */
-  static void encodeKey(Slice key, WireWriter output) {
+  public static void encodeKey(Slice key, WireWriter output) {
     int length = key.length();
     if (length > 0 && length <= MAX_PACKED_LENGTH) {
       int start = output.reserve(1 + length + Long.BYTES);
@@ -96,13 +96,13 @@ final class KeyCodec {
   /**
    * Points {@code result} at a copy in {@code buffer} of the key that is stored at {@code offset}.
    */
-  static Slice decodeKey(byte[] array, int offset, WireWriter buffer, Slice result) {
+  public static Slice decodeKey(byte[] array, int offset, WireWriter buffer, Slice result) {
     buffer.clear().reserve(getLength(array, offset) + ShortRanges.MAX_BYTES);
     return result.wrap(buffer.array(), 0, decodeKey(array, offset, buffer.array(), 0));
   }
 
   /** Returns the offset after the key that is stored at {@code offset}. */
-  static int skipKey(byte[] array, int offset) {
+  public static int skipKey(byte[] array, int offset) {
     int header = array[offset] & 0xFF;
     return header == DELIMITED_HEADER
         ? Varints.skipDelimited(array, offset + 1)
@@ -116,7 +116,7 @@ final class KeyCodec {
   }
 
   /** Compares two stored keys by their decoded, unsigned bytes. */
-  static int compareKeys(byte[] left, int leftOffset, byte[] right, int rightOffset) {
+  public static int compareKeys(byte[] left, int leftOffset, byte[] right, int rightOffset) {
     int header = left[leftOffset];
     if (isUuid(header) && header == right[rightOffset]) {
       int size = STORED_SIZES[header];

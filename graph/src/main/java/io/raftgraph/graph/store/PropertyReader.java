@@ -97,6 +97,25 @@ public final class PropertyReader {
     return this;
   }
 
+  /**
+   * Sets only the value, to a number or boolean in its wire form: a zigzag integer, the bits of a
+   * double, or 0 or 1.
+   */
+  public void setWireValue(int fieldNumber, long wireValue) {
+    valueFieldNumber = fieldNumber;
+    numericValue = wireValue;
+  }
+
+  /** Returns the current number or boolean in the form that {@link #setWireValue} takes. */
+  public long wireValue() {
+    return numericValue;
+  }
+
+  /** Returns the number of the current value's field in a {@code Property}. */
+  public int valueFieldNumber() {
+    return valueFieldNumber;
+  }
+
   /** Sets only the value, so that {@link #name} and {@link #encoded} may be of another property. */
   void readValue(int tag, byte[] array, int offset) {
     valueFieldNumber = WireFormat.getTagFieldNumber(tag);

@@ -5,6 +5,7 @@ import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.FilterList;
+import io.raftgraph.protocol.v1.NameList;
 import io.raftgraph.protocol.v1.Property;
 import io.raftgraph.protocol.v1.PropertyMap;
 import io.raftgraph.protocol.v1.Value;
@@ -98,6 +99,8 @@ final class MessageLayout {
           ValueList.getDescriptor(),
           Form.WRAPPER,
           FilterList.getDescriptor(),
+          Form.WRAPPER,
+          NameList.getDescriptor(),
           Form.WRAPPER,
           VertexIdList.getDescriptor(),
           Form.WRAPPER);
