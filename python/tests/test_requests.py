@@ -33,6 +33,12 @@ def test_values_keep_their_types(client):
     assert repr(client.get(vertex=vertex)["properties"]) == repr(dict(sorted(properties.items())))
 
 
+def test_write_can_wait_for_the_source_only(client):
+    edge = put_edge(source=("early", "a"), label="early", target=("early", "b"))
+    client.write(mutations=[edge], wait_for="SOURCE")
+    assert len(client.traverse(start=[("early", "a")], steps=[{}])["vertices"]) == 1
+
+
 def test_queries_accept_the_vertices_of_earlier_results(client):
     write_chain(client, "chain")
     [second] = client.traverse(start=[("chain", "a")], steps=[{}])["vertices"]

@@ -48,6 +48,12 @@ public final class WriteCommand implements Callable<Integer> {
       description = "Accepts times from 10^9 to 10^10 ms, which are refused as probable seconds.")
   boolean allowsSmallTimestamps;
 
+  @Option(
+      names = "--wait-for",
+      paramLabel = "both_halves|source",
+      description = "With source, an edge is acknowledged before its target's shard has saved it.")
+  WriteRequest.@Nullable WaitFor waitFor;
+
   @Mixin JsonRequestOptions json = new JsonRequestOptions();
   @Mixin ClientOptions connection = new ClientOptions();
   @Mixin OutputOptions output = new OutputOptions();
@@ -63,6 +69,9 @@ public final class WriteCommand implements Callable<Integer> {
     }
     if (allowsSmallTimestamps) {
       request.setAllowSmallTimestamps(true);
+    }
+    if (waitFor != null) {
+      request.setWaitFor(waitFor);
     }
     if (firstAttemptTimeMs != null) {
       request.setFirstAttemptTimeMs(firstAttemptTimeMs);

@@ -9,6 +9,7 @@ import io.raftgraph.protocol.v1.DeleteEdges;
 import io.raftgraph.raft.HistoryEpochs;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,11 +17,15 @@ import org.jspecify.annotations.Nullable;
  * traffic costs no message, timer or log record.
  */
 public final class MirrorSender {
+  /** Mirrors that nobody waits for are sent this late, so that more share a batch and an entry. */
+  private static final long LINGER_NS = TimeUnit.MILLISECONDS.toNanos(20);
+
   private final Replica replica;
   private final ShardState state;
 
   private final @Nullable MirrorChannel[] channels;
   private final BitSet unsentTargets = new BitSet();
+  private final BitSet lingeringTargets = new BitSet();
   private final BitSet untrimmedTargets = new BitSet();
   private final Runnable sendTask = this::sendBatches;
 
@@ -42,6 +47,7 @@ public final class MirrorSender {
       MirrorLink link = state.findLink(target);
       if (link != null && link.getBytesAfter(link.getHead()) > 0) {
         onMirrorsAdded(target, link.getBytesAfter(link.getHead()));
+        scheduleSend(target);
       }
     }
   }
@@ -78,6 +84,7 @@ public final class MirrorSender {
         target >= 0;
         target = targetShards.nextSetBit(target + 1)) {
       barrier.addTarget(getChannel(target));
+      scheduleSend(target);
     }
     barrier.onTargetSaved();
   }
@@ -129,7 +136,15 @@ public final class MirrorSender {
   private void onMirrorsAdded(int targetShard, long byteCount) {
     backlogBytes += byteCount;
     untrimmedTargets.set(targetShard);
-    scheduleSend(targetShard);
+    if (lingeringTargets.isEmpty()) {
+      replica.getLoop().schedule(LINGER_NS, this::sendLingeringMirrors);
+    }
+    lingeringTargets.set(targetShard);
+  }
+
+  private void sendLingeringMirrors() {
+    lingeringTargets.stream().forEach(this::scheduleSend);
+    lingeringTargets.clear();
   }
 
   private void sendBatches() {

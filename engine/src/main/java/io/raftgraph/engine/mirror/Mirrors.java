@@ -23,6 +23,7 @@ public final class Mirrors {
   private final LeaderScope<MirrorSender> senders;
   private final LeaderScope<MirrorReceiver> receivers;
   private final LeaderScope<InboundFlush> flushes;
+  private final LeaderScope<EarlyAcknowledgements> earlyAcknowledgements;
 
   public Mirrors(EngineLoop loop, Replicas replicas) {
     AtomicLong outboxBytes = new AtomicLong();
@@ -40,6 +41,11 @@ public final class Mirrors {
     flushes = new LeaderScope<>(replicas, InboundFlush::new, _ -> {});
 
     replicas.registerCallHandler(MessageType.FLUSH_MIRRORS, this::flushOutbox);
+    earlyAcknowledgements =
+        new LeaderScope<>(
+            replicas, leader -> new EarlyAcknowledgements(loop, leader.getShard()), _ -> {});
+    LeaderCalls.register(
+        replicas, MessageType.EARLY_ACKNOWLEDGEMENT_NOTICE, EarlyAcknowledgements::handleNotice);
     loop.scheduleRepeating(
         MAINTENANCE_INTERVAL_NS,
         () -> {
@@ -57,6 +63,11 @@ public final class Mirrors {
   /** Returns the flush of {@code leader}, which must lead its shard. */
   public InboundFlush getInboundFlush(Replica leader) {
     return flushes.get(leader);
+  }
+
+  /** Returns the early acknowledgements of {@code leader}, which must lead its shard. */
+  public EarlyAcknowledgements getEarlyAcknowledgements(Replica leader) {
+    return earlyAcknowledgements.get(leader);
   }
 
   private static void sendReceivedVersion(Replica leader, Caller caller, WireReader request) {

@@ -58,11 +58,11 @@ public enum MessageType {
   // Writes, mirrors and deletions: 50-69
 
   /**
-   * Request: {@code RequestIdentity}, whether another body has claimed the id, the {@code
-   * AttemptTime}, the remaining milliseconds, the writer id and, unless that is 0, its epoch, then
-   * the mutations. Reply: whether it is a duplicate, the count of (shard, index) pairs for the
-   * bookmark, the pairs, then the results. All that follows a false boolean. After a true one comes
-   * an error, and the call is repeated until its timeout.
+   * Request: {@code RequestIdentity}, whether another body has claimed the id, whether the reply
+   * waits for the in halves, the {@code AttemptTime}, the remaining milliseconds, the writer id
+   * and, unless that is 0, its epoch, then the mutations. Reply: whether it is a duplicate, the
+   * count of (shard, index) pairs for the bookmark, the pairs, then the results. All that follows a
+   * false boolean. After a true one comes an error, and the call is repeated until its timeout.
    */
   SHARD_WRITE(50, 1),
   RECLAIM_MEMORY(51, 1),
@@ -89,6 +89,8 @@ public enum MessageType {
    * outbox.
    */
   FLUSH_MIRRORS(64, 1),
+  /** Request: the source shard. Empty reply, after the commit. */
+  EARLY_ACKNOWLEDGEMENT_NOTICE(65, 1),
 
   // Verification and clocks: 70-79
 

@@ -74,6 +74,11 @@ public final class SystemKeys {
       define(ShardSchema.KEY, 1, "ShardSchema", "ShardSchema");
   public static final String DELETION_PREFIX =
       define(Deletion.KEY_PREFIX, 1, "Deletion", "Deletion");
+
+  /** Holds the shards that may acknowledge an edge before this one has saved its in half. */
+  public static final String EARLY_ACKNOWLEDGEMENT_SOURCES =
+      define("mirror/early-acknowledgement-sources", 1, "EarlyAcknowledgements", "BitSet");
+
   public static final String WRITER_EPOCH_PREFIX =
       define("writer-epoch/", 1, "WriterFences", "long");
   public static final String GROUP_POSITION_PREFIX =

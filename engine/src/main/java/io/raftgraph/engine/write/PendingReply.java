@@ -17,8 +17,8 @@ import java.util.BitSet;
 
 /**
  * A leader's reply to one part of a request, sent once the outcome is saved, its deletions have
- * ended and its in halves are saved. A duplicate or a no-op waits like a first attempt, because the
- * change that it relies on may still be in the outbox.
+ * ended and the target shards of its summary have saved their in halves. A duplicate or a no-op
+ * waits like a first attempt, because the change that it relies on may still be in the outbox.
  */
 final class PendingReply implements Waiter {
   private enum Stage {

@@ -23,6 +23,7 @@ final class RequestEnvelope {
   boolean isIdUnique;
   boolean allowsLargeTimestamps;
   boolean allowsSmallTimestamps;
+  int waitForNumber;
 
   private final FieldCursor fields = new FieldCursor(WriteRequest.getDescriptor());
 
@@ -46,6 +47,9 @@ final class RequestEnvelope {
     }
     if (firstAttemptTimeMs < 0) {
       throw createInvalidError("first_attempt_time_ms", "must not be negative");
+    }
+    if (WriteRequest.WaitFor.forNumber(waitForNumber) == null) {
+      throw createInvalidError("wait_for", "must be BOTH_HALVES or SOURCE");
     }
     FieldChecks.checkSize("request_id", requestId.length(), Limits.MAX_REQUEST_ID_BYTES);
     fields.wrap(request);
@@ -72,6 +76,7 @@ final class RequestEnvelope {
     isIdUnique = false;
     allowsLargeTimestamps = false;
     allowsSmallTimestamps = false;
+    waitForNumber = 0;
     fields.wrap(request);
     while (fields.next()) {
       switch (fields.fieldNumber()) {
@@ -89,6 +94,7 @@ final class RequestEnvelope {
             allowsSmallTimestamps = fields.number() != 0;
         case WriteRequest.WRITER_ID_FIELD_NUMBER -> writerId = fields.number();
         case WriteRequest.WRITER_EPOCH_FIELD_NUMBER -> writerEpoch = fields.number();
+        case WriteRequest.WAIT_FOR_FIELD_NUMBER -> waitForNumber = (int) fields.number();
         default ->
             throw new IllegalStateException(
                 "field number " + fields.fieldNumber() + " is not decoded");

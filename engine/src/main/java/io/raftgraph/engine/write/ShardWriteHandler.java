@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.Counter;
 import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.engine.clock.HeldBackTimes;
 import io.raftgraph.engine.lifecycle.Deletions;
+import io.raftgraph.engine.mirror.EarlyAcknowledgements;
 import io.raftgraph.engine.mirror.InboundFlush;
 import io.raftgraph.engine.mirror.MirrorSender;
 import io.raftgraph.engine.mirror.Mirrors;
@@ -33,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 /** Deduplicates and evaluates the parts of requests that reach the leaders of one loop. */
 final class ShardWriteHandler {
   /** Ends before the coordinator resends the call, which would make a refusal ambiguous. */
-  private static final long ERASURE_FLUSH_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(750);
+  private static final long REFUSABLE_FLUSH_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(750);
 
   private static final long EXPIRY_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
 
@@ -91,12 +92,13 @@ final class ShardWriteHandler {
 
   /**
    * A deletion must see the in halves of all writes that other shards saved before it began. A
-   * shard that does not answer may hold an edge that this one has never heard of. Its write is then
-   * unacknowledged, which lets a plain delete count it as a later one, but not an erasure.
+   * shard that does not answer may hold an edge that this one has never heard of. Unless that shard
+   * makes {@link EarlyAcknowledgements}, the write is then unacknowledged, which lets a plain
+   * delete count it as a later one, but not an erasure.
    */
   private void handleAfterFlush(
-      Replica leader, Caller caller, WireReader request, long deadlineNs, boolean isErasure) {
-    long timeoutNs = isErasure ? ERASURE_FLUSH_TIMEOUT_NS : InboundFlush.TIMEOUT_NS;
+      Replica leader, Caller caller, WireReader request, long deadlineNs, boolean mayBeRefused) {
+    long timeoutNs = mayBeRefused ? REFUSABLE_FLUSH_TIMEOUT_NS : InboundFlush.TIMEOUT_NS;
     mirrors
         .getInboundFlush(leader)
         .awaitMirrors(
@@ -126,6 +128,7 @@ final class ShardWriteHandler {
     }
     RequestIdentity identity = RequestIdentity.decode(request);
     boolean isIdReused = request.readBoolean();
+    boolean awaitsInHalves = request.readBoolean();
     AttemptTime attemptTime = AttemptTime.decode(request);
     long deadlineNs = loop.getNowNs() + TimeUnit.MILLISECONDS.toNanos(request.readVarint());
     long writerId = request.readVarint();
@@ -154,16 +157,16 @@ final class ShardWriteHandler {
       admission.checkCapacity(leader, sender, summary);
       if (summary.deletesInEdges() && unflushedShards == null) {
         byte[] copy = Arrays.copyOfRange(request.array(), requestOffset, mutations.position());
-        handleAfterFlush(leader, caller, new WireReader(copy), deadlineNs, summary.erasesInEdges());
+        boolean mayBeRefused =
+            summary.erasesInEdges()
+                || !EarlyAcknowledgements.readSourceShards(leader.getEvaluator()).isEmpty();
+        handleAfterFlush(leader, caller, new WireReader(copy), deadlineNs, mayBeRefused);
         return;
       }
-      if (unflushedShards != null && !unflushedShards.isEmpty() && summary.erasesInEdges()) {
-        requestRetry(
-            caller,
-            Errors.createDetail(
-                ErrorCode.UNAVAILABLE,
-                "an erasure of in edges needs every shard, and shards %s did not answer; retry later"
-                    .formatted(unflushedShards)));
+      ErrorDetail flushError =
+          unflushedShards == null ? null : findFlushError(leader, summary, unflushedShards);
+      if (flushError != null) {
+        requestRetry(caller, flushError);
         return;
       }
       if (!WriterFences.acceptEpoch(leader, writerId, writerEpoch)) {
@@ -180,9 +183,28 @@ final class ShardWriteHandler {
           caller, Rejection.DELETION_IN_PROGRESS.createError("shard " + leader.getShard()));
       return;
     }
+    if (!awaitsInHalves) {
+      mirrors.getEarlyAcknowledgements(leader).removeNotifiedShards(summary.targetShards());
+    }
     leader.awaitCommit(
         new PendingReply(
             leader, sender, caller, identity, outcome, summary, deadlineNs, deletions));
+  }
+
+  /** Returns why a deletion must not start without the mirrors of {@code unflushedShards}. */
+  private static @Nullable ErrorDetail findFlushError(
+      Replica leader, MutationSummary summary, BitSet unflushedShards) {
+    BitSet missingShards = (BitSet) unflushedShards.clone();
+    String message = "an erasure of in edges needs every shard";
+    if (!summary.erasesInEdges()) {
+      missingShards.and(EarlyAcknowledgements.readSourceShards(leader.getEvaluator()));
+      message = "a delete of in edges needs every shard that has had a write with wait_for SOURCE";
+    }
+    return missingShards.isEmpty()
+        ? null
+        : Errors.createDetail(
+            ErrorCode.UNAVAILABLE,
+            "%s, and shards %s did not answer; retry later".formatted(message, missingShards));
   }
 
   /**

@@ -15,8 +15,10 @@ import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.Limits;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.ShardRouting;
+import io.raftgraph.protocol.v1.Change;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.Filter;
+import io.raftgraph.protocol.v1.WriteRequest;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -139,6 +141,7 @@ final class WriteCoordinator {
   private int splitMutations(WriteOperation operation) {
     RequestRules rules = request.mutationCount > 1 ? new RequestRules(request.allowsPartial) : null;
     int bodyHash = 0;
+    boolean awaitsInHalves = request.waitForNumber != WriteRequest.WaitFor.SOURCE_VALUE;
     validator.setAllowsLargeTimestamps(request.allowsLargeTimestamps);
     validator.setAllowsSmallTimestamps(request.allowsSmallTimestamps);
     try {
@@ -159,6 +162,9 @@ final class WriteCoordinator {
           part = operation.addPart(shard, index == 0 ? encodedRequest.length() : 0);
           partsByShard[shard] = part;
         }
+        // An erasure's acknowledgement promises that no query returns the data.
+        awaitsInHalves |=
+            !mutation.isPut() && (!mutation.isEdge() || mutation.cause == Change.Cause.ERASURE);
         operation.assignMutation(index, part);
         part.addMutation(mutation, encodedMutation);
         bodyHash = 31 * bodyHash + encodedMutation.hashCode();
@@ -168,6 +174,7 @@ final class WriteCoordinator {
         partsByShard[part.getShard()] = null;
       }
     }
+    operation.setAwaitsInHalves(awaitsInHalves);
     return bodyHash;
   }
 }

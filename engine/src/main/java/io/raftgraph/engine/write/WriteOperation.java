@@ -38,6 +38,7 @@ final class WriteOperation {
   private int completedCount;
   private boolean isDuplicate;
   private boolean isIdReused;
+  private boolean awaitsInHalves;
   private MessageType callType = MessageType.SHARD_WRITE;
 
   WriteOperation(WriteCoordinator coordinator, RequestContext context, int mutationCount) {
@@ -70,6 +71,10 @@ final class WriteOperation {
   void setWriter(long writerId, long writerEpoch) {
     this.writerId = writerId;
     this.writerEpoch = writerEpoch;
+  }
+
+  void setAwaitsInHalves(boolean awaitsInHalves) {
+    this.awaitsInHalves = awaitsInHalves;
   }
 
   void setIdentity(RequestIdentity identity, AttemptTime attemptTime, long deadlineNs) {
@@ -118,7 +123,7 @@ final class WriteOperation {
 
   void writeCallHeader(WireWriter output) {
     requireNonNull(identity).encode(output);
-    output.writeBoolean(isIdReused);
+    output.writeBoolean(isIdReused).writeBoolean(awaitsInHalves);
     attemptTime.encode(output);
     long remainingNs = Math.max(0, deadlineNs - coordinator.getLoop().getNowNs());
     output.writeVarint(TimeUnit.NANOSECONDS.toMillis(remainingNs));

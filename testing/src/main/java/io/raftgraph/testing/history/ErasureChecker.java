@@ -10,7 +10,8 @@ import java.util.NavigableMap;
 
 /**
  * Checks that an acknowledged erasure leaves no in edge that its source's shard had saved before
- * the erasure was sent, whether or not the write of that edge was acknowledged.
+ * the erasure was sent, whether or not the write of that edge was acknowledged. A plain delete must
+ * leave none whose write had been acknowledged, also with {@code wait_for: SOURCE}.
  */
 final class ErasureChecker {
   private final CommittedLog log;
@@ -29,7 +30,7 @@ final class ErasureChecker {
     for (int index = 0; index < results.size(); index++) {
       Mutation mutation = ((WriteRequest) operation.request()).getMutations(index);
       if (results.get(index).getOutcome() != MutationResult.Outcome.FAILED
-          && (mutation.getDeleteVertex().getErase() || mutation.getDeleteEdges().getErase())) {
+          && (mutation.hasDeleteVertex() || mutation.hasDeleteEdges())) {
         for (ElementId half : log.getElementsOf(ElementId.of(mutation).owner())) {
           if (half.kind() == ElementId.Kind.IN_HALF) {
             checkInHalf(operation, mutation, results.get(index), half);
@@ -40,16 +41,21 @@ final class ErasureChecker {
   }
 
   private void checkInHalf(
-      Operation operation, Mutation erasure, MutationResult result, ElementId inHalf) {
+      Operation operation, Mutation deletion, MutationResult result, ElementId inHalf) {
     ElementId outHalf = inHalf.getOtherHalf();
     long startNs = writes.getFirstAttempt((WriteRequest) operation.request()).startNs();
-    long savedSequence = timelines.get(log.getShard(outHalf)).getCommittedSequence(startNs);
+    boolean isErasure =
+        deletion.getDeleteVertex().getErase() || deletion.getDeleteEdges().getErase();
+    long savedSequence =
+        isErasure
+            ? timelines.get(log.getShard(outHalf)).getCommittedSequence(startNs)
+            : writes.findLastAcknowledgedVersion(outHalf, startNs);
     NavigableMap<Long, Change> savedChanges = log.getTimeline(outHalf).headMap(savedSequence, true);
     if (savedChanges.isEmpty()) {
       return;
     }
     Change saved = savedChanges.lastEntry().getValue();
-    if (!saved.hasAfter() || !MutationRules.selectsHalf(erasure, inHalf, saved)) {
+    if (!saved.hasAfter() || !MutationRules.selectsHalf(deletion, inHalf, saved)) {
       return;
     }
     long lastSequence =
@@ -60,7 +66,8 @@ final class ErasureChecker {
     long nextSequence =
         Iterables.get(log.getTimeline(inHalf).keySet(), savedChanges.size(), Long.MAX_VALUE);
     if (nextSequence > lastSequence) {
-      throw new PromiseViolation("erasure", operation, "left the earlier edge", saved);
+      throw new PromiseViolation(
+          isErasure ? "erasure" : "deletion", operation, "left the earlier edge", saved);
     }
   }
 }

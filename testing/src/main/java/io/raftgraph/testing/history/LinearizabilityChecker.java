@@ -106,9 +106,9 @@ final class LinearizabilityChecker {
       } else if (result.getVersion() != 0) {
         Change change = requireNonNull(log.getTimeline(element).get(result.getVersion()));
         placeAcknowledgement(operation, change);
-        if (change.hasEdge()) {
+        if (change.hasEdge() && operation.awaitsInHalves()) {
           placeAcknowledgement(operation, edges.getMirror(change));
-        } else if (!change.hasAfter()) {
+        } else if (change.hasVertex() && !change.hasAfter()) {
           checkCascade(requirement, element);
         }
       } else if (result.getOutcome() == MutationResult.Outcome.UNCHANGED) {

@@ -26,6 +26,18 @@ public record Operation(long startNs, long endNs, Message request, Message resul
         && (hasFailedWith(ErrorCode.OUTCOME_UNKNOWN) || hasFailedWith(ErrorCode.PARTIALLY_APPLIED));
   }
 
+  /** Returns whether this is a write whose acknowledgement covers the in halves of its edges. */
+  public boolean awaitsInHalves() {
+    return request instanceof WriteRequest write
+        && (write.getWaitFor() == WriteRequest.WaitFor.BOTH_HALVES
+            || write.getMutationsList().stream()
+                .anyMatch(
+                    mutation ->
+                        mutation.hasDeleteVertex()
+                            || mutation.hasDeleteEdges()
+                            || mutation.getDeleteEdge().getErase()));
+  }
+
   public boolean hasFailedWith(ErrorCode code) {
     return result instanceof ErrorDetail error && error.getCode() == code;
   }

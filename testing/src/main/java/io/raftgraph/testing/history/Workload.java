@@ -47,6 +47,7 @@ public final class Workload {
   private final Map<VertexId, Long> observedVersions = new HashMap<>();
   private String bookmark = "";
   private int writeCount;
+  private boolean hasSourceWrites;
   private @Nullable EvolvingRequests evolvingRequests;
   private @Nullable LifecycleWrites lifecycleWrites;
 
@@ -70,6 +71,11 @@ public final class Workload {
    */
   public synchronized void addEvolvingRequests(int shardCount, long futureTimeMs) {
     evolvingRequests = new EvolvingRequests(random, this, shardCount, futureTimeMs);
+  }
+
+  /** Gives half of the writes {@code wait_for: SOURCE}. */
+  public synchronized void addSourceWrites() {
+    hasSourceWrites = true;
   }
 
   /** Makes a quarter of the writes {@link LifecycleWrites}. */
@@ -174,7 +180,11 @@ public final class Workload {
   }
 
   WriteRequest.Builder beginWrite() {
-    return WriteRequest.newBuilder().setRequestId("w" + ++writeCount).setTimeoutMs(timeoutMs);
+    WriteRequest.Builder write =
+        WriteRequest.newBuilder().setRequestId("w" + ++writeCount).setTimeoutMs(timeoutMs);
+    return hasSourceWrites && random.nextBoolean()
+        ? write.setWaitFor(WriteRequest.WaitFor.SOURCE)
+        : write;
   }
 
   private void addMutation(WriteRequest.Builder write, VertexId vertex) {

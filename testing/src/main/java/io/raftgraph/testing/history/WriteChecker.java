@@ -80,6 +80,27 @@ final class WriteChecker {
     return requireNonNull(attemptsByRequestId.get(request.getRequestId())).getFirst();
   }
 
+  /**
+   * Returns the last version of {@code element} that a write had reported before {@code timeNs}, or
+   * 0.
+   */
+  long findLastAcknowledgedVersion(ElementId element, long timeNs) {
+    return log.getTimeline(element).reversed().values().stream()
+        .filter(change -> isAcknowledgedBefore(change, timeNs))
+        .mapToLong(Change::getSequence)
+        .findFirst()
+        .orElse(0);
+  }
+
+  private boolean isAcknowledgedBefore(Change change, long timeNs) {
+    Operation cause = findCause(change);
+    return cause != null
+        && requireNonNull(attemptsByRequestId.get(((WriteRequest) cause.request()).getRequestId()))
+            .stream()
+            .anyMatch(
+                attempt -> attempt.endNs() < timeNs && attempt.result() instanceof WriteResponse);
+  }
+
   /** Returns the first attempt of the write that made {@code change}, if that is known. */
   @Nullable Operation findCause(Change change) {
     return firstAttemptsByEffect.get(change);

@@ -157,7 +157,9 @@ final class RebuildChecker {
                 ? mutation.getPutEdge().getTarget()
                 : mutation.getDeleteEdge().getTarget();
         for (int shard : List.of(result.getShard(), ShardRouting.getShard(target, shardCount))) {
+          // Only the source's outbox may have held the in half of a write with wait_for SOURCE.
           if (!observer.isRebuilt(shard)
+              && (operation.awaitsInHalves() || !observer.isRebuilt(result.getShard()))
               && observer.getChangesByShard().get(shard).stream()
                   .noneMatch(
                       change ->

@@ -88,6 +88,9 @@ final class RecoverySimulation {
     if (scheduler.drawChance(0.5)) {
       clients.workload.addLifecycleWrites();
     }
+    if (scheduler.drawChance(0.4)) {
+      clients.workload.addSourceWrites();
+    }
     new PlanIsolationChecker(cluster).start();
     clients.startLoad();
     faults.startRandomFaults();

@@ -122,6 +122,9 @@ final class Simulation implements AutoCloseable {
     if (scheduler.drawChance(0.5)) {
       clients.workload.addLifecycleWrites();
     }
+    if (scheduler.drawChance(0.4)) {
+      clients.workload.addSourceWrites();
+    }
     if (scheduler.drawChance(0.3)) {
       consumers.startGroup();
     }

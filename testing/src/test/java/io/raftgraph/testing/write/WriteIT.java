@@ -11,7 +11,10 @@ import io.raftgraph.protocol.Bookmark;
 import io.raftgraph.protocol.Limits;
 import io.raftgraph.protocol.v1.Consistency;
 import io.raftgraph.protocol.v1.GetRequest;
+import io.raftgraph.protocol.v1.MutationResult;
 import io.raftgraph.protocol.v1.VertexId;
+import io.raftgraph.protocol.v1.WriteRequest;
+import io.raftgraph.protocol.v1.WriteResponse;
 import io.raftgraph.server.json.ProtoJson;
 import io.raftgraph.testing.process.HttpResult;
 import io.raftgraph.testing.process.TestCluster;
@@ -21,6 +24,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** The documented behaviour of write requests in a healthy cluster. */
 class WriteIT extends SharedClusterBase {
@@ -93,6 +98,24 @@ class WriteIT extends SharedClusterBase {
     assertThat(sendWrite("'first_attempt_time_ms': 1000,", put).getErrorCode())
         .isEqualTo("OUTCOME_UNKNOWN");
     assertThat(cluster.getClient().get(account).getFound()).isFalse();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void waitForSourceCoversTheOutHalfAndTheInHalfFollows(ClientInterface clientInterface) {
+    VertexId source = graph.findAccount("source-" + clientInterface, 0);
+    VertexId target = graph.findAccount("source-" + clientInterface, 1);
+    WriteRequest request =
+        WriteRequest.newBuilder()
+            .addMutations(Mutations.putEdge(source, "paid", target, "", Map.of()))
+            .setWaitFor(WriteRequest.WaitFor.SOURCE)
+            .build();
+
+    WriteResponse response = (WriteResponse) clientInterface.sendRequest(cluster, request);
+
+    assertThat(response.getResults(0).getOutcome()).isEqualTo(MutationResult.Outcome.CREATED);
+    assertThat(cluster.getClient().get(source).getFound()).isTrue();
+    await().until(() -> cluster.getClient().get(target).getFound());
   }
 
   @Test

@@ -1,0 +1,93 @@
+package io.raftgraph.engine.mirror;
+
+import io.raftgraph.engine.runtime.Caller;
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.ShardCall;
+import io.raftgraph.engine.shard.LeaderCalls;
+import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.engine.wire.MessageType;
+import io.raftgraph.engine.wire.SystemKeys;
+import io.raftgraph.graph.state.Evaluator;
+import io.raftgraph.graph.state.SystemValue;
+import io.raftgraph.protocol.wire.WireReader;
+import java.util.BitSet;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Tracks, during one term of leadership, the target shards whose in halves a write with {@code
+ * wait_for: SOURCE} need not wait for.
+ *
+ * <p>A delete of in edges skips a source shard that does not answer, because that shard's
+ * undelivered edges are normally unacknowledged. So a source acknowledges an edge early only after
+ * the target has committed a notice of that practice, and a target skips no source whose notice it
+ * has logged. Each leader sends the notices again, because a rebuilt target may have lost them.
+ */
+public final class EarlyAcknowledgements {
+  private static final long CALL_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(4);
+  private static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  private final EngineLoop loop;
+  private final int shard;
+  private final int shardCount;
+
+  /** The targets whose notice is committed, in flight, or has just failed. */
+  private final BitSet calledShards = new BitSet();
+
+  private final BitSet notifiedShards = new BitSet();
+
+  EarlyAcknowledgements(EngineLoop loop, int shard) {
+    this.loop = loop;
+    this.shard = shard;
+    shardCount = loop.getTopology().getShardCount();
+    calledShards.set(shard);
+  }
+
+  /** Returns the shards that may have acknowledged edges that the evaluator's shard lacks. */
+  public static BitSet readSourceShards(Evaluator evaluator) {
+    SystemValue value = evaluator.getSystemValue(SystemKeys.EARLY_ACKNOWLEDGEMENT_SOURCES);
+    return value == null ? new BitSet() : BitSet.valueOf(value.bytes());
+  }
+
+  /**
+   * Clears the {@code targetShards} that have committed this shard's notice. If any remains, sends
+   * the notice to all shards that lack it.
+   */
+  public void removeNotifiedShards(BitSet targetShards) {
+    targetShards.andNot(notifiedShards);
+    if (targetShards.isEmpty()) {
+      return;
+    }
+    for (int target = calledShards.nextClearBit(0);
+        target < shardCount;
+        target = calledShards.nextClearBit(target)) {
+      sendNotice(target);
+    }
+  }
+
+  static void handleNotice(Replica leader, Caller caller, WireReader request) {
+    int sourceShard = request.readVarint32();
+    BitSet sourceShards = readSourceShards(leader.getEvaluator());
+    if (!sourceShards.get(sourceShard)) {
+      sourceShards.set(sourceShard);
+      leader
+          .getEvaluator()
+          .setSystemValue(SystemKeys.EARLY_ACKNOWLEDGEMENT_SOURCES, sourceShards.toByteArray());
+    }
+    LeaderCalls.awaitCommit(leader, caller, caller::reply);
+  }
+
+  private void sendNotice(int targetShard) {
+    calledShards.set(targetShard);
+    ShardCall call =
+        ShardCall.of(
+            request -> request.writeVarint(shard),
+            _ -> notifiedShards.set(targetShard),
+            _ -> loop.schedule(RETRY_DELAY_NS, () -> calledShards.clear(targetShard)));
+    loop.getCalls()
+        .callLeader(
+            targetShard,
+            MessageType.EARLY_ACKNOWLEDGEMENT_NOTICE,
+            loop.getNowNs() + CALL_TIMEOUT_NS,
+            call);
+  }
+}
