@@ -5,6 +5,7 @@ import com.google.protobuf.WireFormat;
 import io.raftgraph.engine.query.execution.QueryExecution;
 import io.raftgraph.engine.query.execution.QueryPlan;
 import io.raftgraph.engine.query.execution.QueryResources;
+import io.raftgraph.engine.query.request.StepValidator;
 import io.raftgraph.engine.runtime.Endpoints;
 import io.raftgraph.engine.runtime.RequestContext;
 import io.raftgraph.graph.store.Slice;
@@ -163,7 +164,7 @@ final class PlanCache<T extends MessageLite> implements Endpoints.EncodedHandler
     TimeWindow window = splitStep(stepInput.wrap(request.array(), request.skip(length), length));
     windows.add(window);
     // Several occurrences of a search's only step would be merged.
-    return window.fromMs() <= window.toMs()
+    return StepValidator.isValidInAnyStep(window)
         && (windows.size() == 1 || requestType == TraverseRequest.class);
   }
 

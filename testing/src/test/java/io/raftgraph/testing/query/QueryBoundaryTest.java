@@ -13,6 +13,7 @@ import io.raftgraph.protocol.v1.FindPathsRequest;
 import io.raftgraph.protocol.v1.FindPathsResponse;
 import io.raftgraph.protocol.v1.Mutation;
 import io.raftgraph.protocol.v1.TraverseRequest;
+import io.raftgraph.protocol.v1.TraverseResponse;
 import io.raftgraph.testing.simulation.BlockingCluster;
 import java.util.List;
 import java.util.Map;
@@ -52,6 +53,23 @@ final class QueryBoundaryTest {
     assertThat(cluster.traverse(traversal).getPathsList()).hasSize(expectedCount);
     assertThat(countPaths("'step': " + step + ", 'target': {'label': 'account', 'key': '2'}"))
         .isEqualTo(expectedCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "from_ms, 1700000000, not seconds",
+    "to_ms, 1700000000, not seconds",
+    "from_ms, 1700000000000000, not microseconds"
+  })
+  void windowInAnotherUnitIsRefusedAfterAValidRequestOfTheSameShape(
+      String field, long value, String expectedMessage) {
+    String fields = "'steps': [{'" + field + "': %d}]";
+    cluster.call(
+        1, parseTraversal(fields.formatted(1_700_000_000_000L)), TraverseResponse.parser());
+    assertFails(
+        () -> cluster.call(1, parseTraversal(fields.formatted(value)), TraverseResponse.parser()),
+        ErrorCode.INVALID_ARGUMENT,
+        expectedMessage);
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.raftgraph.engine.query.request;
 import static io.raftgraph.engine.query.request.QueryValidator.require;
 import static io.raftgraph.engine.query.request.QueryValidator.requireAtMost;
 
+import io.raftgraph.graph.traversal.TimeWindow;
 import io.raftgraph.protocol.Limits;
 import io.raftgraph.protocol.Timestamps;
 import io.raftgraph.protocol.v1.Direction;
@@ -12,10 +13,18 @@ import io.raftgraph.protocol.v1.Step;
 import io.raftgraph.protocol.v1.TimeOrder;
 
 /** Validates a {@link Step}. */
-final class StepValidator {
+public final class StepValidator {
   private static final int MAX_EDGE_COUNT_CONDITIONS = 8;
 
   private StepValidator() {}
+
+  /** Returns whether {@link #validate} accepts {@code window}, whatever the step's options are. */
+  public static boolean isValidInAnyStep(TimeWindow window) {
+    return window.fromMs() <= window.toMs()
+        && window.fromMs() <= Limits.MAX_TIMESTAMP_MS
+        && !Timestamps.isProbablyInSeconds(window.fromMs())
+        && !Timestamps.isProbablyInSeconds(window.toMs());
+  }
 
   /** Validates a nested step or the step of a search, which has no hop range. */
   static void validateSingleHop(Step step, String field) {
