@@ -22,6 +22,7 @@
     <module>cypher</module>
     <module>engine</module>
     <module>server</module>
+    <module>bulk</module>
     <module>bench</module>
     <module>cli</module>
     <module>examples</module>
@@ -118,6 +119,11 @@
       </dependency>
       <dependency>
         <groupId>io.raftgraph</groupId>
+        <artifactId>raftgraph-bulk</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.raftgraph</groupId>
         <artifactId>raftgraph-bench</artifactId>
         <version>${project.version}</version>
       </dependency>
@@ -125,6 +131,11 @@
         <groupId>io.raftgraph</groupId>
         <artifactId>raftgraph-cli</artifactId>
         <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>com.google.guava</groupId>
+        <artifactId>guava</artifactId>
+        <version>33.6.0-android</version>
       </dependency>
       <dependency>
         <groupId>org.agrona</groupId>

@@ -7,12 +7,20 @@
     <version>0.3.0</version>
   </parent>
   <artifactId>raftgraph-bench</artifactId>
-  <description>Load generator and answer checker.</description>
+  <description>Benchmarks, their fault injector and the answer checker.</description>
 
   <dependencies>
     <dependency>
       <groupId>io.raftgraph</groupId>
       <artifactId>raftgraph-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.raftgraph</groupId>
+      <artifactId>raftgraph-server</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.google.guava</groupId>
+      <artifactId>guava</artifactId>
     </dependency>
     <dependency>
       <groupId>org.hdrhistogram</groupId>

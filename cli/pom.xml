@@ -24,6 +24,10 @@
     </dependency>
     <dependency>
       <groupId>io.raftgraph</groupId>
+      <artifactId>raftgraph-bulk</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.raftgraph</groupId>
       <artifactId>raftgraph-bench</artifactId>
     </dependency>
     <dependency>
@@ -39,24 +43,13 @@
       <artifactId>zstd-jni</artifactId>
     </dependency>
     <dependency>
-      <groupId>de.siegmar</groupId>
-      <artifactId>fastcsv</artifactId>
-      <version>4.4.1</version>
-    </dependency>
-    <dependency>
       <groupId>me.tongfei</groupId>
       <artifactId>progressbar</artifactId>
       <version>0.10.2</version>
     </dependency>
     <dependency>
-      <groupId>org.apache.commons</groupId>
-      <artifactId>commons-compress</artifactId>
-      <version>1.28.0</version>
-    </dependency>
-    <dependency>
       <groupId>com.google.guava</groupId>
       <artifactId>guava</artifactId>
-      <version>33.6.0-android</version>
     </dependency>
   </dependencies>
 

@@ -2,16 +2,17 @@ package io.raftgraph.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.raftgraph.bulk.BulkException;
 import io.raftgraph.cli.admin.AdminCommand;
 import io.raftgraph.cli.admin.ServerCommand;
 import io.raftgraph.cli.admin.SettingsCommand;
 import io.raftgraph.cli.admin.StatusCommand;
-import io.raftgraph.cli.backup.BackupCommand;
-import io.raftgraph.cli.backup.RestoreCommand;
 import io.raftgraph.cli.bench.BenchCommand;
 import io.raftgraph.cli.bench.DemoCommand;
+import io.raftgraph.cli.bulk.BackupCommand;
 import io.raftgraph.cli.bulk.ExportCommand;
 import io.raftgraph.cli.bulk.ImportCommand;
+import io.raftgraph.cli.bulk.RestoreCommand;
 import io.raftgraph.cli.cluster.ClusterCommand;
 import io.raftgraph.cli.common.BlockingOutputStream;
 import io.raftgraph.cli.common.CommandException;
@@ -236,7 +237,7 @@ public final class Main {
           command.getOut().println(ProtoJson.toErrorText(error.getDetail()));
         }
       }
-      case CommandException _, ConfigurationException _ ->
+      case CommandException _, BulkException _, ConfigurationException _ ->
           errorOutput.println("error: " + failure.getMessage());
       case IOException error -> errorOutput.println("error: " + FileErrors.describeFailure(error));
       case UncheckedIOException error ->

@@ -31,6 +31,7 @@ class ArchitectureTest {
           "cypher",
           "engine",
           "server",
+          "bulk",
           "bench",
           "cli",
           "testing");
@@ -56,8 +57,9 @@ class ArchitectureTest {
     "cypher, ''",
     "engine, protocol storage graph raft",
     "server, protocol storage graph raft engine",
-    "bench, protocol client",
-    "cli, protocol storage graph engine server client bench"
+    "bulk, protocol client storage graph server",
+    "bench, protocol client server",
+    "cli, protocol storage graph engine server client bulk bench"
   })
   void moduleImportsOnlyLowerModules(String module, String lowerModules) {
     List<String> allowed = List.of((module + " " + lowerModules).split(" "));
@@ -68,6 +70,23 @@ class ArchitectureTest {
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage(toPackages(MODULES.stream().filter(other -> !allowed.contains(other))))
+        .check(CLASSES);
+  }
+
+  /**
+   * A bug in shared code would give the model the same wrong answer. The package {@code operations}
+   * checks no answer, and needs the server's JSON mapping.
+   */
+  @Test
+  void answerCheckerSharesNoCodeWithTheServer() {
+    noClasses()
+        .that()
+        .resideInAPackage("io.raftgraph.bench..")
+        .and()
+        .resideOutsideOfPackage("io.raftgraph.bench.operations")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage("io.raftgraph.server..", "io.raftgraph.bench.operations")
         .check(CLASSES);
   }
 

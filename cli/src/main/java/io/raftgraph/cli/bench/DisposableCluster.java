@@ -2,9 +2,10 @@ package io.raftgraph.cli.bench;
 
 import io.raftgraph.bench.cluster.ClusterControl;
 import io.raftgraph.bench.cluster.SlowFault;
-import io.raftgraph.cli.bench.fault.NodeFaults;
+import io.raftgraph.bench.fault.NodeFaults;
 import io.raftgraph.cli.cluster.Directories;
 import io.raftgraph.cli.cluster.LocalCluster;
+import io.raftgraph.cli.cluster.LocalNode;
 import io.raftgraph.cli.cluster.PortRange;
 import io.raftgraph.client.ClientBuilder;
 import java.io.Closeable;
@@ -55,7 +56,8 @@ final class DisposableCluster implements ClusterControl {
 
   @Override
   public Closeable injectFault(int nodeId, SlowFault fault, long seed) throws IOException {
-    return NodeFaults.injectFault(cluster.getNode(nodeId), cluster.getDirectory(), fault, seed);
+    LocalNode node = cluster.getNode(nodeId);
+    return NodeFaults.injectFault(node.pid(), node.cpuList(), cluster.getDirectory(), fault, seed);
   }
 
   @Override

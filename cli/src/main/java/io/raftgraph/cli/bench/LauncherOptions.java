@@ -2,7 +2,7 @@ package io.raftgraph.cli.bench;
 
 import io.raftgraph.bench.cluster.ClusterControl;
 import io.raftgraph.bench.cluster.ClusterShape;
-import io.raftgraph.cli.bench.fault.NetworkFaultExtension;
+import io.raftgraph.bench.fault.NetworkFaultExtension;
 import io.raftgraph.cli.cluster.ClusterOptions;
 import io.raftgraph.cli.cluster.LocalCluster;
 import io.raftgraph.cli.cluster.NodeProgram;

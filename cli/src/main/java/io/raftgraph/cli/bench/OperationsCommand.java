@@ -2,13 +2,12 @@ package io.raftgraph.cli.bench;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.protobuf.Message;
-import io.raftgraph.bench.load.LatencySummary;
+import io.raftgraph.bench.operations.ClientInterfaces;
+import io.raftgraph.bench.operations.OperationCatalog;
+import io.raftgraph.bench.operations.OperationTimer;
+import io.raftgraph.bench.operations.SaturationBenchmark;
 import io.raftgraph.bench.payments.BenchmarkSession;
 import io.raftgraph.bench.payments.SessionOptions;
-import io.raftgraph.cli.bench.operations.ClientInterfaces;
-import io.raftgraph.cli.bench.operations.OperationCatalog;
-import io.raftgraph.cli.bench.operations.SaturationBenchmark;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,8 +16,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.function.IntFunction;
-import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -31,13 +28,6 @@ import picocli.CommandLine.Option;
     name = "operations",
     description = "Times every operation through the Java client, gRPC, HTTP and the CLI.")
 public final class OperationsCommand implements Callable<Integer> {
-  /** {@code error} is the failure that ended the measurement, whose own latency is included. */
-  private record Timing(
-      String operation,
-      ClientInterfaces.Kind client,
-      LatencySummary latency,
-      @Nullable String error) {}
-
   @Option(
       names = "--supernode-edges",
       paramLabel = "N",
@@ -81,9 +71,6 @@ public final class OperationsCommand implements Callable<Integer> {
   @Mixin ProfileOptions profile = new ProfileOptions();
   @Mixin ReportOptions output = new ReportOptions();
 
-  private final List<Timing> timings = new ArrayList<>();
-  private int requestCount;
-
   @Override
   public Integer call() throws IOException, InterruptedException {
     SessionOptions options = profile.createSessionOptions(output);
@@ -109,19 +96,20 @@ public final class OperationsCommand implements Callable<Integer> {
     output.requireUsage(
         !kinds.contains(ClientInterfaces.Kind.CLI) || Files.isExecutable(executable),
         "--executable must name the raftgraph script");
+    OperationTimer timer = new OperationTimer(kinds, duration, output::printProgress);
     try (BenchmarkSession session = new BenchmarkSession(options, output::printProgress);
         ClientInterfaces interfaces = new ClientInterfaces(session.getAdminClient(), executable)) {
       OperationCatalog catalog = new OperationCatalog(session.getWorkload(), supernodeDegree);
       session.loadDataSet();
       session.getCpuPlan().pinGenerator();
-      timeOperations(interfaces, catalog.listDataSetOperations());
+      timer.timeOperations(interfaces, catalog.listDataSetOperations());
       output.printProgress("Loading a vertex with %,d edges".formatted(supernodeDegree));
       catalog.loadSupernode(session.createLoader());
-      timeOperations(interfaces, catalog.listSupernodeOperations());
+      timer.timeOperations(interfaces, catalog.listSupernodeOperations());
     }
     output.printReport(
-        Map.of("seed", options.seed(), "scale", options.scale(), "timings", timings),
-        this::formatTable);
+        Map.of("seed", options.seed(), "scale", options.scale(), "timings", timer.getTimings()),
+        timer::formatTable);
     return 0;
   }
 
@@ -150,77 +138,6 @@ public final class OperationsCommand implements Callable<Integer> {
     }
     output.printReport(
         Map.of("seed", options.seed(), "scale", options.scale(), "results", results),
-        () -> formatResults(results));
-  }
-
-  private static String formatResults(List<SaturationBenchmark.Result> results) {
-    StringBuilder table =
-        new StringBuilder("check            client  payments/s  CPU us  cores  response B  failed");
-    for (SaturationBenchmark.Result result : results) {
-      table.append(
-          "%n%-16s %-6s %11.0f %7.1f %6.2f %11d %7d"
-              .formatted(
-                  result.operation(),
-                  result.client(),
-                  result.paymentsPerSecond(),
-                  result.serverCpuUs(),
-                  result.serverCores(),
-                  result.responseBytes(),
-                  result.failureCount()));
-    }
-    return table.toString();
-  }
-
-  private void timeOperations(
-      ClientInterfaces interfaces, Map<String, IntFunction<Message>> operations)
-      throws InterruptedException {
-    for (Map.Entry<String, IntFunction<Message>> operation : operations.entrySet()) {
-      for (ClientInterfaces.Kind kind : kinds) {
-        if (kind != ClientInterfaces.Kind.CLI) {
-          // Warms up the JIT compilers. A CLI process is always cold.
-          timeOperation(interfaces, kind, operation);
-        }
-        Timing timing = timeOperation(interfaces, kind, operation);
-        timings.add(timing);
-        if (timing.error() != null) {
-          output.printProgress(
-              timing.operation() + " through " + kind + " failed: " + timing.error());
-        }
-      }
-    }
-  }
-
-  private Timing timeOperation(
-      ClientInterfaces interfaces,
-      ClientInterfaces.Kind kind,
-      Map.Entry<String, IntFunction<Message>> operation)
-      throws InterruptedException {
-    Histogram latencies = new Histogram(2);
-    String error = null;
-    long endNs = System.nanoTime() + duration.toNanos();
-    do {
-      Message request = operation.getValue().apply(requestCount++);
-      long startNs = System.nanoTime();
-      try {
-        interfaces.sendRequest(kind, request);
-      } catch (IOException | RuntimeException failure) {
-        error = failure.toString();
-      }
-      latencies.recordValue((System.nanoTime() - startNs) / 1000);
-    } while (error == null && System.nanoTime() < endNs);
-    return new Timing(operation.getKey(), kind, LatencySummary.fromMicroseconds(latencies), error);
-  }
-
-  private String formatTable() {
-    StringBuilder table = new StringBuilder("p50 ms (! failed)");
-    kinds.forEach(kind -> table.append("%9s ".formatted(kind)));
-    for (Timing timing : timings) {
-      if (timing.client() == kinds.getFirst()) {
-        table.append("%n%-17s".formatted(timing.operation()));
-      }
-      table.append(
-          "%9.2f%s".formatted(timing.latency().p50Ms(), timing.error() == null ? " " : "!"));
-    }
-    return table.toString();
+        () -> SaturationBenchmark.formatResults(results));
   }
 }

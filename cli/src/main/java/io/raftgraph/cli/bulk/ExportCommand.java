@@ -2,6 +2,11 @@ package io.raftgraph.cli.bulk;
 
 import static java.util.Objects.requireNonNull;
 
+import io.raftgraph.bulk.export.ExportFormat;
+import io.raftgraph.bulk.export.ExportWriter;
+import io.raftgraph.bulk.input.InputFile;
+import io.raftgraph.bulk.policy.Policies;
+import io.raftgraph.bulk.table.JsonLinesTable;
 import io.raftgraph.cli.common.ClientOptions;
 import io.raftgraph.cli.common.CommandException;
 import io.raftgraph.cli.common.OutputOptions;

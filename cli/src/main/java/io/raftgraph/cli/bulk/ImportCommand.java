@@ -1,5 +1,18 @@
 package io.raftgraph.cli.bulk;
 
+import io.raftgraph.bulk.analysis.ImportAnalysis;
+import io.raftgraph.bulk.analysis.PolicyImport;
+import io.raftgraph.bulk.conversion.ConversionPipeline;
+import io.raftgraph.bulk.conversion.ConvertedRow;
+import io.raftgraph.bulk.conversion.ImportSource;
+import io.raftgraph.bulk.policy.Policies;
+import io.raftgraph.bulk.stored.StoredGraph;
+import io.raftgraph.bulk.write.BatchRecorder;
+import io.raftgraph.bulk.write.ClusterDestination;
+import io.raftgraph.bulk.write.ImportDestination;
+import io.raftgraph.bulk.write.ImportTotals;
+import io.raftgraph.bulk.write.ProgressFile;
+import io.raftgraph.bulk.write.RejectsFile;
 import io.raftgraph.cli.common.ClientOptions;
 import io.raftgraph.cli.common.OutputOptions;
 import io.raftgraph.client.RaftGraphClient;
@@ -93,7 +106,7 @@ public final class ImportCommand implements Callable<Integer> {
         new ProgressFile(
             getProgressPath(),
             getInputs(),
-            mapping,
+            mapping.toMapping(),
             client.getTopology().routing(),
             output.getErrorWriter());
     Optional<ProgressFile.SavedProgress> saved =
@@ -134,7 +147,7 @@ public final class ImportCommand implements Callable<Integer> {
     PolicyImport policies =
         new PolicyImport(
             client == null ? Policies.NONE : Policies.readFromCluster(client), skipsPolicies);
-    try (ImportAnalysis analysis = new ImportAnalysis(mapping, graph, policies);
+    try (ImportAnalysis analysis = new ImportAnalysis(mapping.toMapping(), graph, policies);
         RejectsFile rejects =
             new RejectsFile(getRejectsPath(), rejectsBytes, totals, errorOutput)) {
       List<ImportSource> sources =
@@ -222,7 +235,7 @@ public final class ImportCommand implements Callable<Integer> {
   }
 
   private List<Path> getInputs() {
-    return files.isEmpty() ? mapping.getMappedFiles() : files;
+    return files.isEmpty() ? mapping.toMapping().getMappedFiles() : files;
   }
 
   private Path getRejectsPath() {

@@ -2,6 +2,10 @@ package io.raftgraph.cli.bulk;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.raftgraph.bulk.conversion.ImportSource;
+import io.raftgraph.bulk.input.InvalidRowException;
+import io.raftgraph.bulk.table.JsonLinesTable;
+import io.raftgraph.bulk.write.ImportTotals;
 import io.raftgraph.cli.common.OutputOptions;
 import java.nio.file.Path;
 import java.util.List;

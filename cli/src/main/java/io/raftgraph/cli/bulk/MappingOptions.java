@@ -1,18 +1,16 @@
 package io.raftgraph.cli.bulk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
+import io.raftgraph.bulk.column.DateParser;
+import io.raftgraph.bulk.column.TimestampParser;
+import io.raftgraph.bulk.layout.ColumnMapping;
+import io.raftgraph.bulk.table.CsvDialect;
 import io.raftgraph.protocol.Limits;
 import io.raftgraph.protocol.v1.VertexId;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -157,11 +155,6 @@ final class MappingOptions {
           "With FILE: a vertex with several labels gets the first of these that it has. The property labels keeps all.")
   List<String> primaryLabels = new ArrayList<>();
 
-  /** Returns the files of {@code --edges} or {@code --vertices}. */
-  List<Path> getMappedFiles() {
-    return edgeFiles.isEmpty() ? vertexFiles : edgeFiles;
-  }
-
   /** Returns why the options are invalid, or null. */
   @Nullable String findUsageError(boolean hasPositionalFiles) {
     if ((!edgeFiles.isEmpty() ? 1 : 0)
@@ -190,7 +183,7 @@ final class MappingOptions {
       return "--primary-label needs FILE...";
     }
     return types.stream()
-        .filter(option -> option.lastIndexOf(':') < 1 || parseType(option) == null)
+        .filter(option -> option.lastIndexOf(':') < 1 || ColumnMapping.parseType(option) == null)
         .map(
             option ->
                 "--type "
@@ -200,54 +193,29 @@ final class MappingOptions {
         .orElse(null);
   }
 
-  /** Returns the columns that give identities and timestamps. */
-  List<String> getMappedColumns() {
-    List<String> columns = new ArrayList<>();
-    if (source != null && target != null) {
-      columns.addAll(List.of(source.getKey(), target.getKey()));
-    }
-    Optional.ofNullable(keyColumn).ifPresent(columns::add);
-    Optional.ofNullable(timestampColumn).ifPresent(columns::add);
-    return columns;
-  }
-
-  Map<String, ColumnType> getTypesByColumn() {
-    Map<String, ColumnType> typesByColumn = new LinkedHashMap<>();
-    for (String option : types) {
-      typesByColumn.put(
-          option.substring(0, option.lastIndexOf(':')), requireNonNull(parseType(option)));
-    }
-    return typesByColumn;
-  }
-
-  /**
-   * Returns text that is equal for two invocations with one batch only if they convert rows alike.
-   * Progress files store its hash.
-   */
-  String describeConversion() {
-    return Arrays.toString(
-            new @Nullable Object[] {
-              label,
-              source,
-              target,
-              keyColumn,
-              timestampColumn,
-              epochUnit,
-              types,
-              ignoredColumns,
-              decimalSeparator,
-              vertexLabel,
-              prefixesIdSpaces,
-              columnNames,
-              quoting,
-              nullMarkers,
-              dateOrder
-            })
-        + Objects.toString(delimiter, "")
-        + (primaryLabels.isEmpty() ? "" : primaryLabels);
-  }
-
-  private static @Nullable ColumnType parseType(String option) {
-    return ColumnType.parseName(option.substring(option.lastIndexOf(':') + 1));
+  ColumnMapping toMapping() {
+    return new ColumnMapping(
+        edgeFiles,
+        vertexFiles,
+        label,
+        source,
+        target,
+        keyColumn,
+        timestampColumn,
+        epochUnit,
+        allowsSmallTimestamps,
+        types,
+        ignoredColumns,
+        decimalSeparator,
+        vertexLabel,
+        prefixesIdSpaces,
+        columnNames,
+        delimiter,
+        quoting,
+        nullMarkers,
+        dateOrder,
+        batch,
+        verbatimColumns,
+        primaryLabels);
   }
 }

@@ -1,7 +1,4 @@
-/**
- * The {@code import} and {@code export} commands. An import first analyzes all its files, so that
- * it writes nothing if one is unreadable or ambiguous, and then reads them again to write.
- */
+/** The commands {@code import}, {@code export}, {@code backup} and {@code restore}. */
 @NullMarked
 package io.raftgraph.cli.bulk;
 

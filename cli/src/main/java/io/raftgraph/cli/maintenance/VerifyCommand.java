@@ -1,8 +1,8 @@
 package io.raftgraph.cli.maintenance;
 
+import io.raftgraph.bulk.ParallelTasks;
 import io.raftgraph.cli.common.ClientOptions;
 import io.raftgraph.cli.common.OutputOptions;
-import io.raftgraph.cli.common.ParallelTasks;
 import io.raftgraph.client.RaftGraphClient;
 import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.RaftGraphException;

@@ -2,10 +2,10 @@ package io.raftgraph.cli.request;
 
 import com.google.protobuf.Message;
 import io.raftgraph.cli.common.ClientOptions;
-import io.raftgraph.cli.common.MessageMethods;
 import io.raftgraph.cli.common.OutputOptions;
 import io.raftgraph.server.api.ApiMethod;
 import io.raftgraph.server.api.ApiMethods;
+import io.raftgraph.server.api.MessageMethods;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Callable;

@@ -1,17 +1,14 @@
 package io.raftgraph.cli.schema;
 
-import com.fasterxml.jackson.databind.node.TextNode;
+import io.raftgraph.bulk.policy.SchemaChanges;
+import io.raftgraph.bulk.policy.SchemaFile;
 import io.raftgraph.cli.common.ClientOptions;
 import io.raftgraph.cli.common.OutputOptions;
 import io.raftgraph.client.RaftGraphClient;
-import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ApplySchemaRequest;
 import io.raftgraph.protocol.v1.ApplySchemaResponse;
 import io.raftgraph.protocol.v1.GetSchemaResponse;
-import io.raftgraph.protocol.v1.SchemaViolation;
-import io.raftgraph.server.json.ProtoJson;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -24,18 +21,6 @@ import picocli.CommandLine.Parameters;
     description = "Declare labels and the types of properties.",
     footer = {"", "Example:", "  raftgraph schema apply schema.yaml"})
 public final class SchemaCommand {
-  /** Sends {@code request}, and prints the examples of a refusal before it throws that. */
-  public static ApplySchemaResponse sendSchema(
-      RaftGraphClient client, ApplySchemaRequest request, PrintWriter errorOutput) {
-    try {
-      return client.applySchema(request);
-    } catch (RaftGraphException e) {
-      e.getDetail().getSchemaViolationsList().stream()
-          .map(SchemaCommand::formatViolation)
-          .forEach(errorOutput::println);
-      throw e;
-    }
-  }
 
   @Command(
       name = "apply",
@@ -56,7 +41,8 @@ public final class SchemaCommand {
     ApplySchemaRequest request =
         ApplySchemaRequest.newBuilder().setSchema(SchemaFile.read(file)).setRescan(rescans).build();
     try (RaftGraphClient client = connection.connect()) {
-      ApplySchemaResponse response = sendSchema(client, request, output.getErrorWriter());
+      ApplySchemaResponse response =
+          SchemaChanges.sendSchema(client, request, output.getErrorWriter());
       output.printMessage(
           response, () -> "Every shard enforces schema version " + response.getVersion() + ".");
     }
@@ -76,23 +62,5 @@ public final class SchemaCommand {
           .getErrorWriter()
           .println("A change is being validated; applying the schema above cancels it.");
     }
-  }
-
-  private static String formatViolation(SchemaViolation violation) {
-    if (violation.hasVertex()) {
-      return "vertex "
-          + ProtoJson.toText(violation.getVertex())
-          + ": "
-          + violation.getDescription();
-    }
-    if (!violation.hasEdge()) {
-      return violation.getDescription();
-    }
-    return "edge from %s to %s with key %s: %s"
-        .formatted(
-            ProtoJson.toText(violation.getEdge().getSource()),
-            ProtoJson.toText(violation.getEdge().getTarget()),
-            new TextNode(violation.getEdge().getKey()),
-            violation.getDescription());
   }
 }

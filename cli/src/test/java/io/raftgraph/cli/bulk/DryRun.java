@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.raftgraph.bulk.table.JsonLinesTable;
 import io.raftgraph.cli.Main;
 import io.raftgraph.client.Elements;
 import io.raftgraph.protocol.v1.Mutation;

@@ -2,6 +2,8 @@ package io.raftgraph.cli.bulk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.raftgraph.bulk.export.ExportFormat;
+import io.raftgraph.bulk.policy.Policies;
 import io.raftgraph.client.Elements;
 import io.raftgraph.protocol.v1.PutEdge;
 import java.io.IOException;

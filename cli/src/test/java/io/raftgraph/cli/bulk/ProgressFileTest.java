@@ -3,6 +3,8 @@ package io.raftgraph.cli.bulk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.raftgraph.bulk.write.ImportTotals;
+import io.raftgraph.bulk.write.ProgressFile;
 import io.raftgraph.protocol.v1.RoutingResponse;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -92,7 +94,7 @@ class ProgressFileTest {
     return new ProgressFile(
         directory.resolve("progress.json"),
         List.of(),
-        options,
+        options.toMapping(),
         RoutingResponse.getDefaultInstance(),
         new PrintWriter(Writer.nullWriter()));
   }

@@ -1,5 +1,0 @@
-/** Online backup of the graph to a directory, its verification, and restore into a new cluster. */
-@NullMarked
-package io.raftgraph.cli.backup;
-
-import org.jspecify.annotations.NullMarked;

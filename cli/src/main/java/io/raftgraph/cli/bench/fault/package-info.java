@@ -1,5 +1,0 @@
-/** Makes one node of a local cluster slow, without privileges. */
-@NullMarked
-package io.raftgraph.cli.bench.fault;
-
-import org.jspecify.annotations.NullMarked;
