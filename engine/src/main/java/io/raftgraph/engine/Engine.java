@@ -2,6 +2,7 @@ package io.raftgraph.engine;
 
 import io.raftgraph.engine.background.BackgroundScheduler;
 import io.raftgraph.engine.clock.ClusterClock;
+import io.raftgraph.engine.index.IndexSettings;
 import io.raftgraph.engine.lifecycle.EdgeExpiry;
 import io.raftgraph.engine.lifecycle.EdgeSearchPage;
 import io.raftgraph.engine.lifecycle.ImportBatches;
@@ -56,6 +57,7 @@ public final class Engine implements AutoCloseable {
               Writes.SETTINGS,
               EdgeExpiry.SETTINGS,
               Schemas.SETTINGS,
+              IndexSettings.SETTINGS,
               MembershipService.SETTINGS,
               StreamSettings.SETTINGS,
               RepairSettings.SETTINGS,

@@ -5,6 +5,7 @@ import io.micrometer.core.instrument.FunctionCounter;
 import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.engine.runtime.Caller;
 import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.IndexNodes;
 import io.raftgraph.engine.runtime.PeerHealth;
 import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.runtime.Topology;
@@ -111,6 +112,9 @@ public final class StatusService {
             .setRoutingVersion(topology.getRoutingVersion())
             .setClusterTimeMs(clock.getSynchronizedTimeMs())
             .setIsolated(!reachesMajority(loop, topology.getMetadataShard()));
+    IndexNodes indexNodes = loop.getNode().getIndexNodes();
+    routing.addAllReadyIndexNodes(indexNodes.listReadyNodes());
+    Optional.ofNullable(indexNodes.getDeclaration()).ifPresent(routing::setTraversalIndex);
     for (int shard = 0; shard < topology.getShardCount(); shard++) {
       routing.addLeaders(topology.getLeader(shard));
     }
@@ -195,7 +199,10 @@ public final class StatusService {
                 default -> {}
               }
             });
-    return NodeStatus.newBuilder()
+    NodeStatus.Builder status = NodeStatus.newBuilder();
+    Optional.ofNullable(loop.getNode().getIndexNodes().getOwnStatus())
+        .ifPresent(status::setTraversalIndex);
+    return status
         .setReachable(true)
         .setClockErrorMs(clock.getWallClockErrorMs())
         .putAllCounters(counters)

@@ -31,6 +31,7 @@ public final class Node {
   private final List<Supplier<List<Problem>>> problemSources = new CopyOnWriteArrayList<>();
   private final PeerHealth peerHealth;
   private final DiskStalls diskStalls;
+  private final IndexNodes indexNodes;
   private volatile long activeUntilNs;
   private volatile boolean isStopping;
   private volatile boolean isFenced;
@@ -44,6 +45,7 @@ public final class Node {
     this.peerHealth = new PeerHealth(config.nodeId(), platform);
     addProblemSource(peerHealth::listProblems);
     addProblemSource(this::listShutdownProblems);
+    this.indexNodes = new IndexNodes(peerHealth, platform);
     this.diskStalls = new DiskStalls(config.nodeId());
     addProblemSource(diskStalls::listProblems);
 
@@ -115,6 +117,10 @@ public final class Node {
 
   public NodeFailures getFailures() {
     return failures;
+  }
+
+  public IndexNodes getIndexNodes() {
+    return indexNodes;
   }
 
   public DiskStalls getDiskStalls() {
