@@ -1,15 +1,15 @@
 package io.raftgraph.engine.query;
 
-import com.google.protobuf.MessageLite;
 import io.raftgraph.engine.query.execution.QueryExecution;
 import io.raftgraph.engine.query.execution.QueryResources;
 import io.raftgraph.engine.query.execution.ShardReadCounters;
+import io.raftgraph.engine.query.get.GetPlan;
 import io.raftgraph.engine.query.handler.ShardReadHandler;
 import io.raftgraph.engine.query.limit.QueryLimits;
 import io.raftgraph.engine.query.page.VertexScan;
 import io.raftgraph.engine.query.request.ReadOptions;
 import io.raftgraph.engine.query.search.PathPlan;
-import io.raftgraph.engine.query.search.SubgraphSearch;
+import io.raftgraph.engine.query.search.SubgraphPlan;
 import io.raftgraph.engine.query.traversal.TraversalPlan;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Node;
@@ -22,8 +22,6 @@ import io.raftgraph.protocol.v1.ScanVerticesRequest;
 import io.raftgraph.protocol.v1.SubgraphRequest;
 import io.raftgraph.protocol.v1.TraverseRequest;
 import java.util.List;
-import java.util.function.BiConsumer;
-import java.util.function.Function;
 
 /** Installs the read endpoints and their shard-side handlers. */
 public final class Queries {
@@ -51,29 +49,25 @@ public final class Queries {
       new ShardReadHandler(
               loop, resources.barrier, resources.memory, resources.scheduler, replicas.get(loop))
           .register();
-      registerEndpoint(resources, GetRequest.class, ReadOptions::from, PointRead::start);
+      PlanCache.register(resources, GetRequest.class, GetPlan::new);
       PlanCache.register(resources, TraverseRequest.class, TraversalPlan::new);
       PlanCache.register(resources, FindPathsRequest.class, PathPlan::new);
-      registerEndpoint(resources, SubgraphRequest.class, ReadOptions::from, SubgraphSearch::start);
-      registerEndpoint(resources, ScanVerticesRequest.class, ReadOptions::from, VertexScan::start);
+      PlanCache.register(resources, SubgraphRequest.class, SubgraphPlan::new);
+      registerScan(resources);
     }
   }
 
-  private static <T extends MessageLite> void registerEndpoint(
-      QueryResources resources,
-      Class<T> requestType,
-      Function<T, ReadOptions> getOptions,
-      BiConsumer<QueryExecution, T> plan) {
+  private static void registerScan(QueryResources resources) {
     GuardedEndpoints.register(
         resources.loop,
-        requestType,
+        ScanVerticesRequest.class,
         (bytes, offset, length, decoder, context) -> {
-          T request = requestType.cast(decoder.decodeRequest(bytes, offset, length));
+          var request = (ScanVerticesRequest) decoder.decodeRequest(bytes, offset, length);
           QueryExecution.start(
               resources,
-              getOptions.apply(request),
+              ReadOptions.from(request),
               context,
-              execution -> plan.accept(execution, request));
+              execution -> VertexScan.start(execution, request));
         });
   }
 }

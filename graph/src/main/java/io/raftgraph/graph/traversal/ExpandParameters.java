@@ -176,12 +176,12 @@ public final class ExpandParameters {
 
   /** Returns the beginning of an item's window; see {@link TimeOrders} for {@code minRank}. */
   long getFromMs(long minRank) {
-    return fallsInTime ? fromMs : Math.max(fromMs, minRank);
+    return TimeOrders.narrowFromMs(fallsInTime, fromMs, minRank);
   }
 
   /** Returns the exclusive end of an item's window. */
   long getToMs(long minRank) {
-    return fallsInTime ? Math.min(toMs, ~minRank) : toMs;
+    return TimeOrders.narrowToMs(fallsInTime, toMs, minRank);
   }
 
   /** Returns whether only a count of the window's edges tells if {@code max_degree} applies. */

@@ -17,6 +17,15 @@ public final class Projection {
   private final Predicate<Slice> nameFilter = names::contains;
   private boolean selectsAll;
 
+  /** Returns the projection of {@code names}, or of all properties if it is null. */
+  public static Projection of(@Nullable List<String> names) {
+    WireWriter encoded = new WireWriter();
+    write(names, encoded);
+    Projection projection = new Projection();
+    projection.read(new WireReader(encoded.array(), 0, encoded.size()));
+    return projection;
+  }
+
   /** Appends the entries of the encoded {@code propertyMap} as field {@code fieldNumber} (1-15). */
   public static void writeAsField(Slice propertyMap, int fieldNumber, WireWriter output) {
     int offset = output.size();
@@ -28,7 +37,7 @@ public final class Projection {
    * Makes the entries of the encoded {@code PropertyMap} from {@code start} to {@code end} field
    * {@code fieldNumber} (1-15).
    */
-  static void setFieldNumber(byte[] array, int start, int end, int fieldNumber) {
+  public static void setFieldNumber(byte[] array, int start, int end, int fieldNumber) {
     for (int offset = start; offset < end; offset = Varints.skipDelimited(array, offset + 1)) {
       array[offset] = Varints.getDelimitedTag(fieldNumber);
     }
@@ -55,7 +64,7 @@ public final class Projection {
   }
 
   /** Returns null if all names are selected. */
-  @Nullable Predicate<Slice> getNameFilter() {
+  public @Nullable Predicate<Slice> getNameFilter() {
     return selectsAll ? null : nameFilter;
   }
 

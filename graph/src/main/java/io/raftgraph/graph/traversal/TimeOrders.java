@@ -22,6 +22,16 @@ public final class TimeOrders {
     return order == TimeOrder.RISING || order == TimeOrder.FALLING;
   }
 
+  /** Returns the beginning of the part of a window that has at least {@code minRank}. */
+  public static long narrowFromMs(boolean isFalling, long fromMs, long minRank) {
+    return isFalling ? fromMs : Math.max(fromMs, minRank);
+  }
+
+  /** Returns the exclusive end of the part of a window that has at least {@code minRank}. */
+  public static long narrowToMs(boolean isFalling, long toMs, long minRank) {
+    return isFalling ? Math.min(toMs, ~minRank) : toMs;
+  }
+
   public static long getRank(TimeOrder order, long timestampMs) {
     return isFalling(order) ? ~timestampMs - 1 : timestampMs;
   }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.raftgraph.engine.query.buffer.SliceTable;
 import io.raftgraph.engine.query.execution.QueryBudget;
 import io.raftgraph.engine.query.execution.QueryExecution;
+import io.raftgraph.engine.query.request.EdgeCountRange;
 import io.raftgraph.engine.query.scatter.Records;
 import io.raftgraph.graph.store.ShortRanges;
 import io.raftgraph.graph.store.Slice;
@@ -169,19 +170,16 @@ public final class NeighborFilter {
   }
 
   private void countEdges(Batch batch, SliceTable counts, EdgeCount condition, Runnable next) {
-    long minCount = Integer.toUnsignedLong(condition.getMinCount());
-    long maxCount =
-        condition.hasMaxCount() ? Integer.toUnsignedLong(condition.getMaxCount()) : Long.MAX_VALUE;
+    EdgeCountRange range = EdgeCountRange.of(condition);
     IntConsumer rejectIfOutOfRange =
         index -> {
-          if (counts.getValue(index) < minCount || counts.getValue(index) > maxCount) {
+          if (!range.contains(counts.getValue(index))) {
             batch.neighbors.setValue(batch.neighbors.indexOf(counts.get(index)), REJECTED);
           }
         };
-    long limit = condition.hasMaxCount() ? maxCount + 1 : minCount;
     new Expansion(
             condition.getStep(),
-            limit,
+            range.getDecidingCount(),
             null,
             new ExpandOutput.Neighbors(),
             Expansion.Input.VERTICES,

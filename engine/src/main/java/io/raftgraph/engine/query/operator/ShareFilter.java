@@ -1,8 +1,8 @@
 package io.raftgraph.engine.query.operator;
 
 import io.raftgraph.engine.query.execution.QueryExecution;
+import io.raftgraph.engine.query.request.MinShare;
 import io.raftgraph.engine.query.request.Steps;
-import io.raftgraph.graph.store.PropertyReader;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.traversal.AggregateRecords;
 import io.raftgraph.graph.traversal.Aggregator;
@@ -10,25 +10,22 @@ import io.raftgraph.graph.traversal.EdgeListReader;
 import io.raftgraph.graph.traversal.ExpandOutput;
 import io.raftgraph.graph.traversal.ExpandParameters;
 import io.raftgraph.graph.traversal.ExpandWithTotalOperator;
-import io.raftgraph.protocol.v1.AggregateRequest;
 import io.raftgraph.protocol.v1.Share;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** Evaluates a step's {@code min_share} for the candidate edges of one round. */
 final class ShareFilter {
   private final Share share;
-  private final Slice propertyName;
+  private final MinShare condition;
   private final Hop candidates;
-  private final PropertyReader reader = new PropertyReader();
 
   /** By vertex: the value that the property of an edge must exceed. */
   private final double[] thresholds;
 
   ShareFilter(Share share, Hop candidates) {
     this.share = share;
-    this.propertyName = Slice.of(share.getProperty());
+    this.condition = new MinShare(share);
     this.candidates = candidates;
     this.thresholds = new double[candidates.vertices().size()];
   }
@@ -37,10 +34,7 @@ final class ShareFilter {
   static ExpandOutput extendOutput(ExpandOutput output, Share share) {
     List<String> names =
         output instanceof ExpandOutput.Edges edges ? edges.propertyNames() : List.of();
-    return names == null
-        ? output
-        : new ExpandOutput.Edges(
-            Stream.concat(names.stream(), Stream.of(share.getProperty())).toList());
+    return new ExpandOutput.Edges(MinShare.extendProjection(names, share));
   }
 
   /** Returns an operator that also computes each vertex's total, at the instant of its edges. */
@@ -50,14 +44,14 @@ final class ShareFilter {
         share.getOf(),
         Steps.getLimit(share.getOf()),
         null,
-        new ExpandOutput.PartialAggregates(createSumRequest(share)),
+        new ExpandOutput.PartialAggregates(MinShare.createTotalRequest(share)),
         total);
     return ExpandWithTotalOperator.encodeParameters(parameters, total.toByteArray());
   }
 
   /** Removes the totals from the records of the candidates, and then runs {@code next}. */
   void takeTotals(QueryExecution execution, Runnable next) {
-    Aggregator aggregator = Aggregator.create(createSumRequest(share), "edge");
+    Aggregator aggregator = Aggregator.create(MinShare.createTotalRequest(share), "edge");
     execution.forEachIndex(
         thresholds.length,
         index -> {
@@ -73,21 +67,12 @@ final class ShareFilter {
   }
 
   boolean acceptsEdge(int vertexIndex, EdgeListReader edge) {
-    return edge.findProperty(propertyName, reader)
-        && switch (reader.kind()) {
-          case INTEGER_VALUE -> (double) reader.integerValue() > thresholds[vertexIndex];
-          case DOUBLE_VALUE -> reader.doubleValue() > thresholds[vertexIndex];
-          default -> false;
-        };
-  }
-
-  private static AggregateRequest createSumRequest(Share share) {
-    return AggregateRequest.newBuilder().addSum(share.getProperty()).build();
+    return condition.acceptsEdge(edge, thresholds[vertexIndex]);
   }
 
   private void setThreshold(int vertexIndex, Slice record, Aggregator aggregator) {
     aggregator.clear();
     aggregator.mergePartial(0, new Slice().readDelimited(AggregateRecords.getPartials(record)));
-    thresholds[vertexIndex] = share.getFraction() * aggregator.getFirstSum();
+    thresholds[vertexIndex] = condition.getThreshold(aggregator);
   }
 }

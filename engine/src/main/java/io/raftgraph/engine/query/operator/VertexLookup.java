@@ -8,7 +8,6 @@ import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.traversal.GetVertexOperator;
 import io.raftgraph.graph.traversal.Projection;
 import io.raftgraph.protocol.v1.Filter;
-import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.List;
 import java.util.function.Consumer;
@@ -37,9 +36,9 @@ public final class VertexLookup {
   }
 
   /** Returns a new table that holds {@code vertex}. */
-  public static SliceTable createTable(QueryExecution execution, VertexId vertex) {
+  public static SliceTable createTable(QueryExecution execution, Slice vertex) {
     SliceTable table = execution.getBudget().createTable(1);
-    table.add(Slice.of(vertex.toByteArray()));
+    table.add(vertex);
     return table;
   }
 

@@ -3,16 +3,13 @@ package io.raftgraph.engine.query.search;
 import io.raftgraph.engine.query.buffer.SliceTable;
 import io.raftgraph.engine.query.execution.QueryExecution;
 import io.raftgraph.engine.query.operator.Expansion;
-import io.raftgraph.engine.query.operator.FilteredExpansion;
 import io.raftgraph.engine.query.operator.Hop;
 import io.raftgraph.engine.query.operator.VertexLookup;
+import io.raftgraph.engine.query.request.Steps;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.traversal.EdgeListReader;
-import io.raftgraph.protocol.v1.Direction;
 import io.raftgraph.protocol.v1.FindPathsRequest;
 import io.raftgraph.protocol.v1.FindPathsResponse;
-import io.raftgraph.protocol.v1.Step;
-import io.raftgraph.protocol.v1.TimeOrder;
 import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.ArrayList;
@@ -37,8 +34,9 @@ final class BidirectionalSearch {
 
     Side(QueryExecution execution, VertexId end, Expansion expansion) {
       this.expansion = expansion;
-      this.tree = new PathTree(execution, Slice.of(end.toByteArray()), true);
-      this.frontier = VertexLookup.createTable(execution, end);
+      Slice id = Slice.of(end.toByteArray());
+      this.tree = new PathTree(execution, id, true);
+      this.frontier = VertexLookup.createTable(execution, id);
     }
   }
 
@@ -59,26 +57,10 @@ final class BidirectionalSearch {
             execution,
             request.getTarget(),
             Expansion.of(
-                reverseStep(request.getStep()), plan.edgeOutput, Expansion.Input.VERTICES));
+                Steps.reverseDirection(request.getStep()),
+                plan.edgeOutput,
+                Expansion.Input.VERTICES));
     this.remainingHopCount = request.getMaxHops();
-  }
-
-  /**
-   * Returns whether any one shortest path will do, and the step selects an edge alike from both
-   * ends.
-   */
-  static boolean canAnswer(FindPathsRequest request) {
-    Step step = request.getStep();
-    return request.hasTarget()
-        && !request.getTarget().equals(request.getStart())
-        && request.getMaxPaths() <= 1
-        && request.getMinHops() <= 1
-        && step.getTimeOrder() == TimeOrder.UNORDERED
-        && !step.hasNeighbors()
-        && !step.hasLimit()
-        && !step.hasMaxDegree()
-        && !FilteredExpansion.isNeeded(step)
-        && step.getVertexLabelsCount() == 0;
   }
 
   void expandStart() {
@@ -124,13 +106,5 @@ final class BidirectionalSearch {
       backward.tree.writeReturnPath(backward.paths.get(backwardIndex), response);
       response.endDelimited(start);
     }
-  }
-
-  private static Step reverseStep(Step step) {
-    return switch (step.getDirection()) {
-      case OUT -> step.toBuilder().setDirection(Direction.IN).build();
-      case IN -> step.toBuilder().setDirection(Direction.OUT).build();
-      default -> step;
-    };
   }
 }

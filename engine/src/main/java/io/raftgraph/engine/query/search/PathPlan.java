@@ -34,9 +34,9 @@ public final class PathPlan implements QueryPlan {
   }
 
   /** Its start and its window may be those of an earlier request. */
-  final FindPathsRequest request;
+  public final FindPathsRequest request;
 
-  final boolean isCycle;
+  public final PathRules rules;
   final ExpandOutput edgeOutput;
   final Expansions edgeExpansions;
   private final ReadOptions options;
@@ -57,13 +57,13 @@ public final class PathPlan implements QueryPlan {
                 .setStep(received.getStep().toBuilder().setTimeOrder(TimeOrder.RISING))
                 .build()
             : received;
-    this.isCycle = request.getCycle() || request.getTarget().equals(request.getStart());
+    this.rules = new PathRules(request);
     this.edgeOutput =
         new ExpandOutput.Edges(Projection.selectNamedOrAll(request.getEdgePropertiesList()));
     this.edgeExpansions = Expansions.of(request, edgeOutput);
     ExpandOutput timestamps = new ExpandOutput.Timestamps();
     this.initialExpansions =
-        isCycle
+        rules.isCycle()
                 && options.consistency() == Consistency.LEADER
                 && ExpandParameters.canReadListHead(
                     request.getStep(), edgeExpansions.firstHop.getLimit(), timestamps)
@@ -75,7 +75,7 @@ public final class PathPlan implements QueryPlan {
   private PathPlan(PathPlan original, TimeWindow window) {
     this.options = original.options;
     this.request = original.request;
-    this.isCycle = original.isCycle;
+    this.rules = original.rules;
     this.edgeOutput = original.edgeOutput;
     this.edgeExpansions = original.edgeExpansions.withWindow(window);
     this.initialExpansions = original.initialExpansions.withWindow(window);
@@ -103,7 +103,7 @@ public final class PathPlan implements QueryPlan {
 
   @Override
   public void start(QueryExecution execution, List<Slice> startIds) {
-    if (BidirectionalSearch.canAnswer(request)) {
+    if (rules.isBidirectional()) {
       new BidirectionalSearch(execution, this).expandStart();
     } else {
       new PathSearch(execution, this, initialExpansions, startIds.getFirst()).startHop();

@@ -9,10 +9,8 @@ import io.raftgraph.engine.query.scatter.Records;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.traversal.EdgeListReader;
 import io.raftgraph.graph.traversal.TimeOrders;
-import io.raftgraph.protocol.v1.Direction;
 import io.raftgraph.protocol.v1.FindPathsRequest;
 import io.raftgraph.protocol.v1.FindPathsResponse;
-import io.raftgraph.protocol.v1.TimeOrder;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -24,10 +22,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Answers a {@link FindPathsRequest} by a breadth-first search over simple paths.
  *
- * <p>If any one shortest path will do, a path is dropped when its end was already reached with no
- * more hops and no higher rank of {@link TimeOrders}, because every continuation of it also
- * continues the other path. The value of a vertex in the tree's table is then the lowest rank that
- * continues it. Otherwise all paths are enumerated, within the request's budget. Either way a
+ * <p>If {@link PathRules#prunesPaths}, the value of a vertex in the tree's table is the lowest rank
+ * that continues it. Otherwise all paths are enumerated, within the request's budget. Either way a
  * vertex is expanded at most once per hop.
  */
 final class PathSearch {
@@ -43,9 +39,7 @@ final class PathSearch {
   /** The vertex at which a path ends; null for {@code until}. */
   private final @Nullable Slice target;
 
-  private final TimeOrder order;
-  private final boolean isUndirectedCycle;
-  private final boolean prunesPaths;
+  private final PathRules rules;
 
   /** The paths of {@link #hopCount} hops that may be extended. */
   private List<PathTree.Node> paths = List.of(PathTree.ROOT);
@@ -58,29 +52,22 @@ final class PathSearch {
     this.plan = plan;
     this.request = plan.request;
     this.expansions = expansions;
-    this.order = request.getStep().getTimeOrder();
+    this.rules = plan.rules;
     this.start = start;
     this.tree = new PathTree(execution, start, expansions.returnsEdges());
     this.target =
-        plan.isCycle
+        rules.isCycle()
             ? start
             : request.hasTarget() ? Slice.of(request.getTarget().toByteArray()) : null;
-
-    this.isUndirectedCycle = plan.isCycle && request.getStep().getDirection() == Direction.BOTH;
-    // An undirected cycle must not return over its first edge, so its continuations depend on it.
-    // A strict order lets that edge continue a path only if it changed during the search.
-    this.prunesPaths =
-        request.getMaxPaths() <= 1
-            && request.getMinHops() <= 1
-            && !request.hasMaxDurationMs()
-            && (!isUndirectedCycle || TimeOrders.isStrict(order));
   }
 
   void startHop() {
     if (foundCount > 0 && !expansions.returnsEdges()) {
       execution.restartWithPlan(
           next -> new PathSearch(next, plan, plan.edgeExpansions, start).startHop());
-    } else if (paths.isEmpty() || hopCount == request.getMaxHops() || hasFoundEnough()) {
+    } else if (paths.isEmpty()
+        || hopCount == request.getMaxHops()
+        || rules.hasFoundEnough(foundCount)) {
       respond(execution, foundCount > 0);
     } else {
       collectEnds(ends -> selectExpansion().expand(execution, ends, this::extendPaths));
@@ -105,7 +92,8 @@ final class PathSearch {
         candidates.size(),
         pathIndex -> {
           PathTree.Node path = candidates.get(pathIndex);
-          if (prunesPaths && tree.getVertices().getValue(path.vertexIndex()) < getNextRank(path)) {
+          if (rules.prunesPaths()
+              && tree.getVertices().getValue(path.vertexIndex()) < getNextRank(path)) {
             return;
           }
           paths.add(path);
@@ -130,7 +118,7 @@ final class PathSearch {
           public boolean getAsBoolean() {
             if (edge.next()) {
               extendPath(parent, edge);
-              return !hasFoundEnough();
+              return !rules.hasFoundEnough(foundCount);
             }
             if (!parents.hasNext()) {
               return false;
@@ -144,38 +132,31 @@ final class PathSearch {
   }
 
   private void extendPath(PathTree.Node parent, EdgeListReader edge) {
-    if (!prunesPaths) {
+    if (!rules.prunesPaths()) {
       execution.getBudget().addExaminedEdges(1);
     }
-    if (hopCount > 1 && !continuesInTime(parent, edge.getTimestampMs())) {
+    if (hopCount > 1
+        && !rules.continuesInTime(
+            parent.firstTimestampMs(), parent.lastTimestampMs(), edge.getTimestampMs())) {
       return;
     }
     SliceTable vertices = tree.getVertices();
     int oldSize = vertices.size();
     int neighborIndex = vertices.intern(edge.getNeighbor());
     if (edge.getNeighbor().equals(target)) {
-      if (hopCount >= request.getMinHops()
-          && !(isUndirectedCycle && hopCount == 2 && tree.isLastEdge(parent, edge))) {
+      if (rules.isLongEnough(hopCount)
+          && !(rules.mayRepeatEdge(hopCount) && tree.isLastEdge(parent, edge))) {
         writePath(tree.extendPath(parent, edge, neighborIndex));
       }
-    } else if (!prunesPaths) {
+    } else if (!rules.prunesPaths()) {
       if (!parent.containsVertex(neighborIndex)) {
         paths.add(tree.extendPath(parent, edge, neighborIndex));
       }
     } else if (neighborIndex == oldSize
-        || TimeOrders.getNextRank(order, edge.getTimestampMs())
-            < vertices.getValue(neighborIndex)) {
+        || rules.getNextRank(edge.getTimestampMs()) < vertices.getValue(neighborIndex)) {
       paths.add(tree.extendPath(parent, edge, neighborIndex));
       vertices.setValue(neighborIndex, getNextRank(paths.getLast()));
     }
-  }
-
-  private boolean continuesInTime(PathTree.Node path, long timestampMs) {
-    long rank = TimeOrders.getRank(order, timestampMs);
-    long durationMs = rank - TimeOrders.getRank(order, path.firstTimestampMs());
-    return rank >= getNextRank(path)
-        && (!request.hasMaxDurationMs()
-            || Long.compareUnsigned(durationMs, request.getMaxDurationMs()) <= 0);
   }
 
   private void finishHop(Hop hop) {
@@ -199,7 +180,7 @@ final class PathSearch {
           PathTree.Node path = candidates.get(index);
           if (filterResults.get(ends.indexOf(getEnd(path))).isEmpty()) {
             paths.add(path);
-          } else if (hopCount >= request.getMinHops() && !hasFoundEnough()) {
+          } else if (rules.isLongEnough(hopCount) && !rules.hasFoundEnough(foundCount)) {
             writePath(path);
           }
         },
@@ -212,9 +193,7 @@ final class PathSearch {
 
   /** Returns the lowest rank of an edge that continues {@code path}. */
   private long getNextRank(PathTree.Node path) {
-    return path.parent() == null
-        ? TimeOrders.UNBOUNDED
-        : TimeOrders.getNextRank(order, path.lastTimestampMs());
+    return path.parent() == null ? TimeOrders.UNBOUNDED : rules.getNextRank(path.lastTimestampMs());
   }
 
   private Slice getEnd(PathTree.Node path) {
@@ -225,10 +204,6 @@ final class PathSearch {
     List<PathTree.Node> taken = paths;
     paths = new ArrayList<>(Math.max(taken.size(), INITIAL_PATH_COUNT));
     return taken;
-  }
-
-  private boolean hasFoundEnough() {
-    return foundCount >= Math.max(1, request.getMaxPaths());
   }
 
   private void writePath(PathTree.Node path) {
@@ -244,16 +219,7 @@ final class PathSearch {
 
   /** Adds the outcome to the paths that were written, and responds. */
   static void respond(QueryExecution execution, boolean hasFoundPath) {
-    FindPathsResponse.Outcome outcome = FindPathsResponse.Outcome.FOUND;
-    if (!hasFoundPath) {
-      outcome =
-          execution.isTruncated()
-              ? FindPathsResponse.Outcome.UNKNOWN
-              : FindPathsResponse.Outcome.NOT_FOUND;
-    }
-    execution
-        .getResponse()
-        .writeVarintField(FindPathsResponse.OUTCOME_FIELD_NUMBER, outcome.getNumber());
+    PathRules.writeOutcome(hasFoundPath, execution.isTruncated(), execution.getResponse());
     execution.respond();
   }
 }

@@ -5,6 +5,7 @@ import io.raftgraph.engine.query.execution.QueryBudget;
 import io.raftgraph.engine.query.execution.QueryExecution;
 import io.raftgraph.engine.query.operator.EdgeDeduplicator;
 import io.raftgraph.engine.query.operator.VertexLookup;
+import io.raftgraph.engine.query.request.AggregateRequests;
 import io.raftgraph.engine.query.request.ResultShapes;
 import io.raftgraph.engine.query.result.ResultEdges;
 import io.raftgraph.engine.query.result.ResultWriter;
@@ -20,7 +21,6 @@ import io.raftgraph.protocol.v1.Aggregates;
 import io.raftgraph.protocol.v1.TraverseResponse;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,14 +71,7 @@ final class Aggregation {
     this.startVertices = startVertices;
     this.deduplicator = new EdgeDeduplicator(budget, mayRepeatEdges);
     this.edgeAggregator = Aggregator.create(request, "edge");
-    this.vertexAggregator =
-        Aggregator.create(
-            AggregateRequest.newBuilder()
-                .addAllSum(request.getVertexSumList())
-                .addAllMin(request.getVertexMinList())
-                .addAllMax(request.getVertexMaxList())
-                .build(),
-            "neighbor");
+    this.vertexAggregator = AggregateRequests.createVertexAggregator(request);
     this.neighborEdges =
         request.hasNeighborEdges()
             ? new NeighborEdgeAggregation(execution, request.getNeighborEdges())
@@ -90,31 +83,9 @@ final class Aggregation {
     this.groupNeighbors = budget.createTable(0);
   }
 
-  static List<String> getEdgePropertyNames(AggregateRequest request) {
-    return Stream.of(
-            request.getSumList(),
-            request.getMinList(),
-            request.getMaxList(),
-            request.getGroupByEdgePropertiesList())
-        .flatMap(List::stream)
-        .toList();
-  }
-
-  static boolean readsNeighbors(AggregateRequest request) {
-    return request.hasNeighborEdges() || readsVertexProperties(request);
-  }
-
-  private static boolean readsVertexProperties(AggregateRequest request) {
-    return request.getVertexSumCount()
-            + request.getVertexMinCount()
-            + request.getVertexMaxCount()
-            + request.getGroupByVertexPropertiesCount()
-        > 0;
-  }
-
   void start(ResultEdges edges) {
     Runnable aggregateEdges = () -> edges.forEachEdge(this::addEdge, this::respond);
-    if (readsNeighbors(request)) {
+    if (AggregateRequests.readsNeighbors(request)) {
       edges.forEachEdge(
           (_, edge, _, _) -> neighbors.add(edge.getNeighbor()),
           () -> readNeighborEdges(() -> readNeighborProperties(aggregateEdges)));
@@ -132,19 +103,11 @@ final class Aggregation {
   }
 
   private void readNeighborProperties(Runnable next) {
-    if (!readsVertexProperties(request)) {
+    if (!AggregateRequests.readsVertexProperties(request)) {
       next.run();
       return;
     }
-    List<String> names =
-        Stream.of(
-                request.getVertexSumList(),
-                request.getVertexMinList(),
-                request.getVertexMaxList(),
-                request.getGroupByVertexPropertiesList())
-            .flatMap(List::stream)
-            .toList();
-    new VertexLookup(null, names)
+    new VertexLookup(null, AggregateRequests.getVertexPropertyNames(request))
         .readVertices(
             execution,
             neighbors,

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.raftgraph.engine.query.buffer.SliceTable;
 import io.raftgraph.engine.query.execution.QueryExecution;
 import io.raftgraph.engine.query.operator.Expansion;
+import io.raftgraph.engine.query.request.AggregateRequests;
 import io.raftgraph.engine.query.scatter.Records;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.traversal.AggregateRecords;
@@ -27,12 +28,7 @@ final class NeighborEdgeAggregation {
   private @Nullable Records records;
 
   NeighborEdgeAggregation(QueryExecution execution, AggregateRequest.NeighborEdges request) {
-    AggregateRequest aggregates =
-        AggregateRequest.newBuilder()
-            .addAllSum(request.getSumList())
-            .addAllMin(request.getMinList())
-            .addAllMax(request.getMaxList())
-            .build();
+    AggregateRequest aggregates = AggregateRequests.convertNeighborEdges(request);
     this.execution = execution;
     this.expansion =
         Expansion.of(

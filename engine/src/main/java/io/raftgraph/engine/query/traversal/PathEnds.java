@@ -30,6 +30,8 @@ final class PathEnds {
   private final WireWriter key = new WireWriter();
   private final Slice keyView = new Slice();
 
+  private boolean isCounted;
+
   PathEnds(QueryBudget budget) {
     this.vertices = budget.createTable(0);
     this.entries = budget.createTable(0);
@@ -53,8 +55,9 @@ final class PathEnds {
    */
   void forEachExtension(
       QueryExecution execution, Step step, Hop hop, ResultEdges.Visitor visitor, Runnable next) {
-    // The shards have counted each edge once.
-    int edgeCost = entries.size() > vertices.size() ? 1 : 0;
+    // The shards have counted each edge once, and a later pass repeats the work of the first.
+    int edgeCost = entries.size() > vertices.size() && !isCounted ? 1 : 0;
+    isCounted = true;
     execution.repeat(
         new BooleanSupplier() {
           private final EdgeListReader edge = new EdgeListReader();

@@ -11,7 +11,6 @@ import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.traversal.EdgeListReader;
 import io.raftgraph.graph.traversal.TimeOrders;
 import io.raftgraph.protocol.v1.Step;
-import io.raftgraph.protocol.v1.TraverseRequest;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
@@ -145,15 +144,12 @@ final class PathTracker implements ResultEdges {
   }
 
   void expandStart() {
-    boolean tracksStart =
-        plan.request.getAggregates().getGroupByStart()
-            || plan.request.getResult() == TraverseRequest.Result.COMMON_VERTICES;
     PathEnds ends = new PathEnds(budget);
     execution.forEachIndex(
         startVertices.size(),
         index ->
             ends.addPath(
-                startVertices.get(index), tracksStart ? index : 0, 0, TimeOrders.UNBOUNDED),
+                startVertices.get(index), plan.tracksStart() ? index : 0, 0, TimeOrders.UNBOUNDED),
         () -> new Repetitions(0).expandEnds(ends));
   }
 

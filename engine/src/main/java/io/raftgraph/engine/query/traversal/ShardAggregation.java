@@ -3,6 +3,7 @@ package io.raftgraph.engine.query.traversal;
 import io.raftgraph.engine.query.buffer.SliceTable;
 import io.raftgraph.engine.query.execution.QueryExecution;
 import io.raftgraph.engine.query.operator.Hop;
+import io.raftgraph.engine.query.request.AggregateRequests;
 import io.raftgraph.engine.query.request.ResultShapes;
 import io.raftgraph.engine.query.result.ResultSelection;
 import io.raftgraph.engine.query.result.ResultWriter;
@@ -63,7 +64,8 @@ final class ShardAggregation implements BooleanSupplier, Runnable {
   }
 
   static boolean supports(AggregateRequest request) {
-    return !Aggregation.readsNeighbors(request) && !ResultShapes.hasKeyOtherThanNeighbor(request);
+    return !AggregateRequests.readsNeighbors(request)
+        && !ResultShapes.hasKeyOtherThanNeighbor(request);
   }
 
   void start() {

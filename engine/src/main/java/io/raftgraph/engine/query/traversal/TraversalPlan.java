@@ -8,6 +8,7 @@ import io.raftgraph.engine.query.execution.QueryPlan;
 import io.raftgraph.engine.query.operator.Expansion;
 import io.raftgraph.engine.query.operator.FilteredExpansion;
 import io.raftgraph.engine.query.operator.VertexLookup;
+import io.raftgraph.engine.query.request.AggregateRequests;
 import io.raftgraph.engine.query.request.ReadOptions;
 import io.raftgraph.engine.query.request.ResultShapes;
 import io.raftgraph.engine.query.request.Steps;
@@ -35,16 +36,18 @@ public final class TraversalPlan implements QueryPlan {
   private static final ExpandOutput TIMESTAMPS = new ExpandOutput.Timestamps();
 
   /** Its start vertices and its windows may be those of an earlier request. */
-  final TraverseRequest request;
+  public final TraverseRequest request;
 
-  final boolean hasHopRange;
-  final @Nullable ResultSelection selection;
+  public final boolean hasHopRange;
+  public final @Nullable ResultSelection selection;
+
+  /** Whether the result depends on how a vertex was reached; see {@link PathTracker}. */
+  public final boolean tracksPaths;
 
   /** Reads the properties of the returned vertices. */
   final @Nullable VertexLookup vertexLookup;
 
   private final ReadOptions options;
-  private final boolean tracksPaths;
 
   /** By step: what replaces the windows of {@link #request}. May be empty. */
   private final List<TimeWindow> windows;
@@ -132,17 +135,23 @@ public final class TraversalPlan implements QueryPlan {
     return expansions.length;
   }
 
-  boolean returnsVertices() {
+  public boolean returnsVertices() {
     return request.getResult() == Result.VERTICES || request.getResult() == Result.COMMON_VERTICES;
   }
 
-  boolean returnsPaths() {
+  public boolean returnsPaths() {
     return request.getResult() == Result.PATHS || request.getResult() == Result.SIMPLE_PATHS;
   }
 
   /** Returns whether a path matters even if a shorter one has the same end. */
-  boolean needsAllLengths() {
+  public boolean needsAllLengths() {
     return returnsPaths() || request.getAggregates().getGroupByHops();
+  }
+
+  /** Returns whether the result depends on the start vertex of a path. */
+  public boolean tracksStart() {
+    return request.getAggregates().getGroupByStart()
+        || request.getResult() == Result.COMMON_VERTICES;
   }
 
   boolean canAggregateOnShards() {
@@ -183,7 +192,8 @@ public final class TraversalPlan implements QueryPlan {
       return new ExpandOutput.Edges(Projection.selectNamedOrAll(request.getEdgePropertiesList()));
     }
     if (result == Result.AGGREGATES && isLastStep) {
-      return new ExpandOutput.Edges(Aggregation.getEdgePropertyNames(request.getAggregates()));
+      return new ExpandOutput.Edges(
+          AggregateRequests.getEdgePropertyNames(request.getAggregates()));
     }
     return Steps.hasTimeOrder(request.getSteps(stepIndex)) ? TIMESTAMPS : NEIGHBORS;
   }
