@@ -9,12 +9,14 @@ import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.raftgraph.protocol.BytesMarshaller;
 import io.raftgraph.protocol.ResponseSizeHeader;
+import io.raftgraph.protocol.compact.CompactDecoder;
 import io.raftgraph.protocol.v1.BatchCall;
 import io.raftgraph.protocol.v1.BatchRequest;
 import io.raftgraph.protocol.v1.BatchResponse;
 import io.raftgraph.protocol.v1.BatchResult;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.GraphServiceGrpc;
+import io.raftgraph.protocol.v1.MultiReadRequest;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.io.UncheckedIOException;
@@ -29,7 +31,8 @@ final class BatchStream extends ClientCall.Listener<byte[]> {
     void onError(long callId, ErrorDetail error);
 
     /** Follows the results of each message. */
-    void onBatchEnd(long clusterTimeMs, long routingVersion);
+    void onBatchEnd(
+        long clusterTimeMs, long routingVersion, boolean isIndexDeclared, boolean isIndexReady);
 
     void onWritable();
 
@@ -41,6 +44,10 @@ final class BatchStream extends ClientCall.Listener<byte[]> {
       GraphServiceGrpc.getBatchMethod().toBuilder(
               BytesMarshaller.INSTANCE, BytesMarshaller.INSTANCE)
           .build();
+
+  /** Shared by the streams of a loop, so that its buffer stays in the processor's cache. */
+  private static final ThreadLocal<CompactDecoder> DECODERS =
+      ThreadLocal.withInitial(CompactDecoder::new);
 
   private final ClientCall<byte[], byte[]> call;
   private final Listener listener;
@@ -60,17 +67,34 @@ final class BatchStream extends ClientCall.Listener<byte[]> {
     return call.isReady();
   }
 
-  void appendCall(long callId, CallType type, byte[] request, long timeoutMs) {
-    if (message.size() + request.length > TARGET_MESSAGE_BYTES) {
+  void appendCall(long callId, PendingCall pending, long nowMs) {
+    if (message.size() + pending.request.length > TARGET_MESSAGE_BYTES) {
       flush();
     }
     int callStart = message.beginDelimitedField(BatchRequest.CALLS_FIELD_NUMBER);
     message.writeVarintField(BatchCall.ID_FIELD_NUMBER, callId);
-    int requestStart = message.beginDelimitedField(type.batchFieldNumber);
-    // The last occurrence of a field wins, so this replaces the request's own timeout_ms.
-    message.writeRaw(request).writeVarintField(type.timeoutFieldNumber, timeoutMs);
-    message.endDelimited(requestStart);
+    if (pending.isGroup()) {
+      int groupStart = message.beginDelimitedField(BatchCall.MULTI_READ_FIELD_NUMBER);
+      for (PendingCall read : pending.reads) {
+        int readStart = message.beginDelimitedField(MultiReadRequest.READS_FIELD_NUMBER);
+        appendRequest(read, Math.min(read.deadlineMs, pending.deadlineMs) - nowMs);
+        message.endDelimited(readStart);
+      }
+      message.endDelimited(groupStart);
+    } else {
+      appendRequest(pending, pending.deadlineMs - nowMs);
+    }
     message.endDelimited(callStart);
+  }
+
+  /** {@code BatchCall} and {@code ReadRequest} have the same field numbers. */
+  private void appendRequest(PendingCall pending, long timeoutMs) {
+    int requestStart = message.beginDelimitedField(pending.type.batchFieldNumber);
+    // The last occurrence of a field wins, so this replaces the request's own timeout_ms.
+    message
+        .writeRaw(pending.request)
+        .writeVarintField(pending.type.timeoutFieldNumber, Math.max(1, timeoutMs));
+    message.endDelimited(requestStart);
   }
 
   void flush() {
@@ -94,6 +118,8 @@ final class BatchStream extends ClientCall.Listener<byte[]> {
     call.request(1);
     long clusterTimeMs = 0;
     long routingVersion = 0;
+    boolean isIndexDeclared = false;
+    boolean isIndexReady = false;
     WireReader reader = new WireReader(batch);
     while (reader.hasRemaining()) {
       int tag = reader.readVarint32();
@@ -101,10 +127,13 @@ final class BatchStream extends ClientCall.Listener<byte[]> {
         case BatchResponse.RESULTS_FIELD_NUMBER -> readResult(reader);
         case BatchResponse.CLUSTER_TIME_MS_FIELD_NUMBER -> clusterTimeMs = reader.readVarint();
         case BatchResponse.ROUTING_VERSION_FIELD_NUMBER -> routingVersion = reader.readVarint();
+        case BatchResponse.INDEX_DECLARED_FIELD_NUMBER ->
+            isIndexDeclared = reader.readVarint() != 0;
+        case BatchResponse.INDEX_READY_FIELD_NUMBER -> isIndexReady = reader.readVarint() != 0;
         default -> reader.skipField(tag);
       }
     }
-    listener.onBatchEnd(clusterTimeMs, routingVersion);
+    listener.onBatchEnd(clusterTimeMs, routingVersion, isIndexDeclared, isIndexReady);
   }
 
   @Override
@@ -139,6 +168,12 @@ final class BatchStream extends ClientCall.Listener<byte[]> {
       } else {
         reader.skipField(tag);
       }
+    }
+    if (bodyField == BatchResult.COMPACT_FIELD_NUMBER) {
+      CompactDecoder decoder = DECODERS.get();
+      int decodedLength = decoder.decode(reader.array(), offset, length);
+      listener.onResponse(callId, decoder.getOutput(), 0, decodedLength);
+      return;
     }
     if (bodyField != BatchResult.ERROR_FIELD_NUMBER) {
       listener.onResponse(callId, reader.array(), offset, length);

@@ -7,6 +7,7 @@ import io.raftgraph.protocol.Limits;
 import io.raftgraph.protocol.ShardRouting;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
@@ -19,7 +20,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Admits, batches, retries and completes calls. The calls that are submitted while the loop is busy
- * form one message per node. Only {@link #submitCall} may be called outside the loop.
+ * form one message per node. Only {@link #admitCall}, {@link #enqueueCall} and {@link
+ * #enqueueReads} may be called outside the loop.
  */
 final class CallDispatcher {
   static final ErrorDetail CLOSED_ERROR =
@@ -94,8 +96,11 @@ final class CallDispatcher {
                     hedgePolicy));
   }
 
-  /** Returns null, or a refusal that the caller must report instead of the call's handler. */
-  @Nullable ErrorDetail submitCall(PendingCall call) {
+  /**
+   * Returns null if the caller must now enqueue {@code call}, or a refusal that it must report
+   * instead of the call's handler.
+   */
+  @Nullable ErrorDetail admitCall(PendingCall call) {
     if (call.request.length > Limits.MAX_REQUEST_BYTES) {
       // The node would close the stream, and so fail the other calls on it.
       return Errors.createDetail(
@@ -109,8 +114,27 @@ final class CallDispatcher {
       call.recordFailure(closed ? CLOSED_ERROR : OVERLOADED_ERROR, call.deadlineMs);
       return call.getFinalError();
     }
-    enqueueCall(call);
     return null;
+  }
+
+  void enqueueCall(PendingCall call) {
+    readyCalls.add(call);
+    if (closed) {
+      failReadyCalls();
+    } else {
+      scheduleDispatch();
+    }
+  }
+
+  /** Enqueues admitted {@code reads}, which become one request if an index node covers them. */
+  void enqueueReads(List<PendingCall> reads) {
+    if (ReadGroup.canCombine(reads)) {
+      PendingCall group = ReadGroup.createCall(this, reads);
+      inFlightBytes.addAndGet(group.getMemoryBytes());
+      enqueueCall(group);
+    } else {
+      reads.forEach(this::enqueueCall);
+    }
   }
 
   void completeCall(PendingCall call, byte[] response, int offset, int length) {
@@ -165,11 +189,15 @@ final class CallDispatcher {
     Topology topology = tracker.getTopology();
     int shard = ShardRouting.getShard(call.vertexHash, topology.getShardCount());
     long nowMs = MonotonicClock.getTimeMs();
-    NodeConnection replica = router.selectReplica(call, topology, shard, call.attemptNode, nowMs);
-    if (replica == null
-        || replica.isWarmingUp
-        || replica.readLatency.isStalled()
-        || nowMs >= call.deadlineMs) {
+    NodeConnection replica =
+        call.usesIndex ? router.index.selectOtherConnection(call, nowMs) : null;
+    if (replica == null) {
+      replica = router.selectReplica(call, topology, shard, call.attemptNode, nowMs);
+      if (replica == null || replica.isWarmingUp) {
+        return true;
+      }
+    }
+    if (replica.readLatency.isStalled() || nowMs >= call.deadlineMs) {
       return true;
     }
     if (inFlightBytes.get() > maxInFlightBytes / 2 || !hedgePolicy.tryAcquireHedges(1)) {
@@ -202,15 +230,6 @@ final class CallDispatcher {
 
   private RetryQueue getRetryQueue(PendingCall call) {
     return call.isRead() ? readRetries : writeRetries;
-  }
-
-  private void enqueueCall(PendingCall call) {
-    readyCalls.add(call);
-    if (closed) {
-      failReadyCalls();
-    } else {
-      scheduleDispatch();
-    }
   }
 
   private void scheduleDispatch() {
@@ -247,6 +266,45 @@ final class CallDispatcher {
 
   private void startAttempt(PendingCall call, Topology topology, long nowMs) {
     int shard = ShardRouting.getShard(call.vertexHash, topology.getShardCount());
+    NodeConnection indexNode = router.index.selectConnection(call, nowMs);
+    call.usesIndex = indexNode != null;
+    if (indexNode != null) {
+      startIndexAttempt(call, indexNode, topology.getLeader(shard), nowMs);
+    } else if (call.isGroup()) {
+      splitGroup(call, topology, nowMs);
+    } else {
+      startShardAttempt(call, topology, shard, nowMs);
+    }
+  }
+
+  private void startIndexAttempt(PendingCall call, NodeConnection node, int leader, long nowMs) {
+    NodeConnection probed = router.index.selectProbedConnection(node, nowMs);
+    if (probed != null
+        && (probed.indexReadiness.getRemainingWarmUp(nowMs) > 0
+            || hedgePolicy.tryAcquireHedges(1))) {
+      sendCopy(call.createProbe(), probed, leader);
+    }
+    call.attemptTimeMs = nowMs;
+    call.attemptLeader = leader;
+    call.attemptNode = node.nodeId;
+    for (PendingCall read : call.reads) {
+      read.attemptNode = node.nodeId;
+    }
+    node.enqueueCall(call);
+  }
+
+  /** Sends each read of {@code group} to its own shard, unless a hedge has answered them. */
+  private void splitGroup(PendingCall group, Topology topology, long nowMs) {
+    inFlightBytes.addAndGet(-group.getMemoryBytes());
+    if (group.tryComplete()) {
+      for (PendingCall read : group.reads) {
+        read.attemptTimeNs = group.attemptTimeNs;
+        startAttempt(read, topology, nowMs);
+      }
+    }
+  }
+
+  private void startShardAttempt(PendingCall call, Topology topology, int shard, long nowMs) {
     NodeConnection connection = router.selectConnection(call, topology, shard, nowMs);
     if (connection == null) {
       ErrorDetail cause = tracker.getSearchError();
@@ -331,7 +389,7 @@ final class CallDispatcher {
     }
   }
 
-  private void failCall(PendingCall call, ErrorDetail error) {
+  void failCall(PendingCall call, ErrorDetail error) {
     inFlightBytes.addAndGet(-call.getMemoryBytes());
     if (!call.needsResult() || !call.tryComplete()) {
       return;

@@ -25,6 +25,8 @@ final class CallRouter {
   private static final int STALLED_FACTOR = 64;
   private static final int WARMING_UP_FACTOR = 256;
 
+  final IndexRouter index;
+
   private final @Nullable String rack;
 
   private final Function<NodeInfo, NodeConnection> connectionFactory;
@@ -33,6 +35,7 @@ final class CallRouter {
 
   CallRouter(@Nullable String rack, Function<NodeInfo, NodeConnection> connectionFactory) {
     this.rack = rack;
+    index = new IndexRouter(rack);
     this.connectionFactory = connectionFactory;
   }
 
@@ -61,6 +64,7 @@ final class CallRouter {
       }
     }
     markLostLeaderships(topology);
+    index.updateTopology(topology, connections, MonotonicClock.getTimeMs());
     for (NodeConnection connection : obsolete.values()) {
       connection.failConnection(
           Errors.createDetail(ErrorCode.UNAVAILABLE, connection.address + " left the cluster"));

@@ -11,6 +11,7 @@ import io.grpc.MethodDescriptor;
 import io.grpc.netty.shaded.io.netty.channel.EventLoop;
 import io.grpc.stub.MetadataUtils;
 import io.raftgraph.protocol.ClusterIdHeader;
+import io.raftgraph.protocol.CompactResultsHeader;
 import io.raftgraph.protocol.PlanIdHeader;
 import io.raftgraph.protocol.RackLocalHeader;
 import io.raftgraph.protocol.v1.ClusterMap;
@@ -44,12 +45,16 @@ final class ChannelPool {
       ChannelCredentials credentials,
       @Nullable ClientInterceptor interceptor,
       @Nullable String token,
-      boolean isRackLocal) {
+      boolean isRackLocal,
+      boolean acceptsCompactResults) {
     this.loop = loop;
     this.interceptors = interceptor == null ? List.of() : List.of(interceptor);
     this.credentials = credentials;
     if (isRackLocal) {
       headers.put(RackLocalHeader.KEY, "true");
+    }
+    if (acceptsCompactResults) {
+      headers.put(CompactResultsHeader.KEY, CompactResultsHeader.FORMAT_VERSION);
     }
     if (token != null) {
       headers.put(

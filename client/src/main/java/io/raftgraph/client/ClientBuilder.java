@@ -27,6 +27,7 @@ public final class ClientBuilder {
   Executor callbackExecutor = ForkJoinPool.commonPool();
   Duration timeout = Duration.ofSeconds(10);
   long maxInFlightBytes = 64L << 20;
+  boolean acceptsCompactResults = true;
 
   ClientBuilder(List<String> addresses) {
     if (addresses.isEmpty()) {
@@ -61,6 +62,15 @@ public final class ClientBuilder {
   /** Sends reads to the nodes whose {@code node.rack} is {@code rack}, unless they are slow. */
   public ClientBuilder setRack(String rack) {
     this.rack = rack;
+    return this;
+  }
+
+  /**
+   * Sets whether nodes send results in a compact encoding, which the client decodes. It more than
+   * halves their bytes; see journal/compact-checks.md. Default: true.
+   */
+  public ClientBuilder setCompactResults(boolean acceptsCompactResults) {
+    this.acceptsCompactResults = acceptsCompactResults;
     return this;
   }
 
@@ -109,7 +119,7 @@ public final class ClientBuilder {
   private <Q, R> R sendNodeCall(String address, MethodDescriptor<Q, R> method, Q request) {
     try (ClientThreads callThreads = new ClientThreads(1)) {
       ChannelPool channels =
-          new ChannelPool(callThreads.getNextLoop(), credentials, sslContext, token, false);
+          new ChannelPool(callThreads.getNextLoop(), credentials, sslContext, token, false, false);
       try {
         return UnaryCalls.sendCall(
                 channels.getChannel(address), method, request, timeout.toMillis())

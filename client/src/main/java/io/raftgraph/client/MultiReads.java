@@ -14,8 +14,8 @@ import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 
 /**
- * Sends the reads of a {@link MultiReadRequest} as separate calls of the batch streams, so that
- * each is routed to its own shard and retried by itself. See journal/client-interfaces.md.
+ * Turns the reads of a {@link MultiReadRequest} into separate calls, so that each can be routed to
+ * its own shard and retried by itself. {@link ReadGroup} joins them for an index node.
  */
 final class MultiReads {
   private MultiReads() {}

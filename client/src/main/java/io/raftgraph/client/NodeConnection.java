@@ -41,6 +41,7 @@ final class NodeConnection implements BatchStream.Listener {
   final String address;
   final String rack;
   final ReadLatency readLatency;
+  final IndexReadiness indexReadiness;
 
   /**
    * Whether the cluster has moved all leaderships away, as it does from a slow or restarted node.
@@ -51,6 +52,7 @@ final class NodeConnection implements BatchStream.Listener {
   boolean isWarmingUp;
 
   long nextReadProbeMs = Long.MIN_VALUE;
+  long nextIndexProbeMs = Long.MIN_VALUE;
 
   private final EventLoop loop;
   private final ManagedChannel channel;
@@ -104,6 +106,9 @@ final class NodeConnection implements BatchStream.Listener {
     this.dispatcher = dispatcher;
     this.tracker = tracker;
     routingVersion = tracker.getTopology().routing().getRoutingVersion();
+    indexReadiness =
+        new IndexReadiness(
+            tracker.getTopology().routing().getReadyIndexNodesList().contains(nodeId));
     watchChannelState();
   }
 
@@ -148,8 +153,7 @@ final class NodeConnection implements BatchStream.Listener {
     BatchStream current = stream == null ? openStream(nowMs) : stream;
     while (established && !unsentCalls.isEmpty() && current.isWritable()) {
       PendingCall call = unsentCalls.remove();
-      current.appendCall(
-          sentCalls.addCall(call), call.type, call.request, Math.max(1, call.deadlineMs - nowMs));
+      current.appendCall(sentCalls.addCall(call), call, nowMs);
     }
     current.flush();
   }
@@ -197,7 +201,8 @@ final class NodeConnection implements BatchStream.Listener {
     int callCount = 0;
     for (Collection<PendingCall> calls : List.of(sentCalls, unsentCalls)) {
       for (PendingCall call : calls) {
-        if (call.isRead() || ++callCount > MAX_SEARCHED_CALL_COUNT) {
+        if ((call.isRead() && !readLatency.hasAnsweredLaterRead(call.attemptTimeNs))
+            || ++callCount > MAX_SEARCHED_CALL_COUNT) {
           return nowNs - call.attemptTimeNs;
         }
       }
@@ -219,10 +224,19 @@ final class NodeConnection implements BatchStream.Listener {
   @Override
   public void onResponse(long callId, byte[] response, int offset, int length) {
     PendingCall call = sentCalls.removeCall(callId);
-    if (call != null) {
-      if (call.isRead()) {
-        readLatency.recordResponse(call.attemptTimeNs, System.nanoTime());
-      }
+    if (call == null) {
+      return;
+    }
+    ErrorDetail error = call.isGroup() ? ReadGroup.findError(response, offset, length) : null;
+    if (error != null && error.getCode() == ErrorCode.OVERLOADED) {
+      readLatency.recordRefusal(call.attemptTimeNs, System.nanoTime());
+    } else if (call.isRead()) {
+      readLatency.recordResponse(call.attemptTimeNs, System.nanoTime());
+    }
+    if (error != null && call.isCopy()) {
+      // The first attempt may still answer every read.
+      dispatcher.handleFailure(call, error);
+    } else {
       dispatcher.completeCall(call, response, offset, length);
     }
   }
@@ -231,14 +245,22 @@ final class NodeConnection implements BatchStream.Listener {
   public void onError(long callId, ErrorDetail error) {
     PendingCall call = sentCalls.removeCall(callId);
     if (call != null) {
+      if (call.usesIndex && error.getCode() == ErrorCode.OVERLOADED) {
+        readLatency.recordRefusal(call.attemptTimeNs, System.nanoTime());
+      }
       dispatcher.handleFailure(call, error);
     }
   }
 
   @Override
-  public void onBatchEnd(long clusterTimeMs, long reportedVersion) {
+  public void onBatchEnd(
+      long clusterTimeMs, long reportedVersion, boolean isIndexDeclared, boolean isIndexReady) {
     receiveTimeMs = MonotonicClock.getTimeMs();
     tracker.recordClusterTime(clusterTimeMs, receiveTimeMs);
+    indexReadiness.recordReport(isIndexReady, receiveTimeMs);
+    if (isIndexDeclared) {
+      tracker.pollTopology(receiveTimeMs);
+    }
     if (reportedVersion != routingVersion && !fetchingTopology) {
       routingVersion = reportedVersion;
       // After a failover, every node reports the same new version.
@@ -250,6 +272,9 @@ final class NodeConnection implements BatchStream.Listener {
     if (!established) {
       established = true;
       isWarmingUp |= failed && hasLostLeaderships;
+      if (failed) {
+        indexReadiness.beginWarmUp(receiveTimeMs);
+      }
       failed = false;
       flush();
     }

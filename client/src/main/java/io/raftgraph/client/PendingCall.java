@@ -5,6 +5,7 @@ import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.WriteRequest;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
@@ -16,7 +17,7 @@ final class PendingCall {
 
   private static final long MAX_BACKOFF_MS = 500;
   private static final int UNPACED_RETRY_COUNT = 2;
-  private static final int MIN_LARGE_REQUEST_BYTES = 16 << 10;
+  static final int MIN_LARGE_REQUEST_BYTES = 16 << 10;
   private static final int MIN_UPLOAD_BYTES_PER_MS = 50;
 
   /** Retries end before the server's default deduplication window of 5 minutes does. */
@@ -28,6 +29,7 @@ final class PendingCall {
           "the client's cluster time was outdated, so the write was not applied; retry");
 
   private static final long PROBE_TIMEOUT_MS = 1000;
+  private static final byte[] NO_BYTES = {};
   private static final ResponseHandler DISCARDING_HANDLER =
       new ResponseHandler() {
         @Override
@@ -50,6 +52,12 @@ final class PendingCall {
    * With less time left, a retry on an overloaded node would only turn a refusal into a timeout.
    */
   private final long overloadMarginMs;
+
+  /** The reads that this call sends as one {@code MultiRead} instead of its own request. */
+  List<PendingCall> reads = List.of();
+
+  /** Whether the latest attempt went to an index node that is expected to cover it. */
+  boolean usesIndex;
 
   /** Whether a follower answers as fast as the leader. */
   boolean isFollowerRead;
@@ -103,6 +111,18 @@ final class PendingCall {
     overloadMarginMs = Math.min(timeoutMs / 10, MAX_BACKOFF_MS);
   }
 
+  /** Returns a call that carries {@code reads}, which remain admitted by themselves. */
+  static PendingCall createGroup(List<PendingCall> reads, ResponseHandler handler) {
+    PendingCall first = reads.get(0);
+    long timeoutMs = 0;
+    for (PendingCall read : reads) {
+      timeoutMs = Math.max(timeoutMs, read.deadlineMs - read.attemptTimeMs);
+    }
+    PendingCall group = new PendingCall(first.type, first.vertexHash, NO_BYTES, timeoutMs, handler);
+    group.reads = reads;
+    return group;
+  }
+
   /** Returns a copy of this read that is attempted once, and whose result is discarded. */
   PendingCall createProbe() {
     return createCopy(PROBE_TIMEOUT_MS, DISCARDING_HANDLER);
@@ -118,9 +138,19 @@ final class PendingCall {
 
   private PendingCall createCopy(long timeoutMs, ResponseHandler copyHandler) {
     PendingCall copy = new PendingCall(type, vertexHash, request, timeoutMs, copyHandler);
+    copy.reads = reads;
+    copy.usesIndex = usesIndex;
     copy.isCopy = true;
     copy.isHedged = true;
     return copy;
+  }
+
+  boolean isGroup() {
+    return !reads.isEmpty();
+  }
+
+  boolean isCopy() {
+    return isCopy;
   }
 
   boolean isRead() {

@@ -51,6 +51,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
@@ -84,7 +85,12 @@ public final class RaftGraphClient implements AutoCloseable {
     timeoutMs = options.timeout.toMillis();
     channels =
         new ChannelPool(
-            loop, options.credentials, options.sslContext, options.token, options.rack != null);
+            loop,
+            options.credentials,
+            options.sslContext,
+            options.token,
+            options.rack != null,
+            options.acceptsCompactResults);
     tracker = new TopologyTracker(loop, channels, options.addresses, timeoutMs);
     dispatcher =
         new CallDispatcher(
@@ -175,14 +181,23 @@ public final class RaftGraphClient implements AutoCloseable {
     return awaitResult(
         () -> {
           CompletableFuture<MultiReadResponse> response =
-              MultiReads.sendReads(request, call -> sendDeferred(call, completions));
+              sendReads(request, () -> createDeferredQueue(completions));
           completions.forEach(completion -> completion.join().run());
           return response;
         });
   }
 
   public CompletableFuture<MultiReadResponse> multiReadAsync(MultiReadRequest request) {
-    return MultiReads.sendReads(request, call -> sendTyped(call, callbacks));
+    return sendReads(request, () -> callbacks);
+  }
+
+  private CompletableFuture<MultiReadResponse> sendReads(
+      MultiReadRequest request, Supplier<CallbackQueue> queues) {
+    List<PendingCall> admitted = new ArrayList<>();
+    CompletableFuture<MultiReadResponse> response =
+        MultiReads.sendReads(request, call -> sendTyped(call, queues.get(), admitted::add));
+    dispatcher.enqueueReads(admitted);
+    return response;
   }
 
   public StatusResponse getStatus() {
@@ -243,18 +258,33 @@ public final class RaftGraphClient implements AutoCloseable {
    * read gets its own result, and has the client's timeout.
    */
   public void sendEncodedReads(List<EncodedRead> reads) {
-    for (EncodedRead read : reads) {
-      submitEncoded(
-          new PendingCall(
-              read.type(), read.vertexHash(), read.request(), timeoutMs, read.handler()));
+    List<PendingCall> admitted = new ArrayList<>(reads.size());
+    try {
+      for (EncodedRead read : reads) {
+        PendingCall call =
+            new PendingCall(
+                read.type(), read.vertexHash(), read.request(), timeoutMs, read.handler());
+        if (admitEncoded(call)) {
+          admitted.add(call);
+        }
+      }
+    } finally {
+      dispatcher.enqueueReads(admitted);
     }
   }
 
   private void submitEncoded(PendingCall call) {
-    ErrorDetail refusal = dispatcher.submitCall(call);
+    if (admitEncoded(call)) {
+      dispatcher.enqueueCall(call);
+    }
+  }
+
+  private boolean admitEncoded(PendingCall call) {
+    ErrorDetail refusal = dispatcher.admitCall(call);
     if (refusal != null) {
       call.handler.onError(refusal);
     }
+    return refusal == null;
   }
 
   /** Calls any unary RPC with the client's timeout. See {@link #callAsync}. */
@@ -407,24 +437,28 @@ public final class RaftGraphClient implements AutoCloseable {
     List<CompletableFuture<Runnable>> completions = new ArrayList<>(1);
     return awaitResult(
         () -> {
-          CompletableFuture<R> result = sendDeferred(call, completions);
+          CompletableFuture<R> result = sendTyped(call, createDeferredQueue(completions));
           completions.forEach(completion -> completion.join().run());
           return result;
         });
   }
 
   /**
-   * Adds the task that completes the future of {@code call} to {@code completions}. The calling
+   * Returns a queue for one call, whose completion task it adds to {@code completions}. The calling
    * thread runs it, so that the I/O thread does not parse the response.
    */
-  private <R> CompletableFuture<R> sendDeferred(
-      TypedCall<R> call, List<CompletableFuture<Runnable>> completions) {
+  private static CallbackQueue createDeferredQueue(List<CompletableFuture<Runnable>> completions) {
     CompletableFuture<Runnable> completion = new CompletableFuture<>();
     completions.add(completion);
-    return sendTyped(call, CallbackQueue.createUnbounded(completion::complete));
+    return CallbackQueue.createUnbounded(completion::complete);
   }
 
-  private <R> CompletableFuture<R> sendTyped(TypedCall<R> original, CallbackQueue queue) {
+  private <R> CompletableFuture<R> sendTyped(TypedCall<R> call, CallbackQueue queue) {
+    return sendTyped(call, queue, dispatcher::enqueueCall);
+  }
+
+  private <R> CompletableFuture<R> sendTyped(
+      TypedCall<R> original, CallbackQueue queue, Consumer<PendingCall> onAdmitted) {
     TypedCall<R> call =
         original.request() instanceof WriteRequest write
             ? original.withRequest(addIdentity(write))
@@ -444,9 +478,11 @@ public final class RaftGraphClient implements AutoCloseable {
     }
     ErrorDetail refusal = RequestText.findError(call.request(), pendingCall.request);
     if (refusal == null) {
-      refusal = dispatcher.submitCall(pendingCall);
+      refusal = dispatcher.admitCall(pendingCall);
     }
-    if (refusal != null) {
+    if (refusal == null) {
+      onAdmitted.accept(pendingCall);
+    } else {
       handler.reportRefusal(refusal, loop);
     }
     return handler.future;

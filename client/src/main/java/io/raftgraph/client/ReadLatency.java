@@ -44,7 +44,20 @@ final class ReadLatency {
 
   void recordResponse(long attemptNs, long nowNs) {
     policy.recordLatency(nowNs - attemptNs, 1);
-    long sampleNs = Math.min(nowNs - attemptNs, getMaxSampleNs());
+    addSample(Math.min(nowNs - attemptNs, getMaxSampleNs()), attemptNs, nowNs);
+  }
+
+  /** Records a refusal for overload. It is quick, but counts as the slowest response. */
+  void recordRefusal(long attemptNs, long nowNs) {
+    addSample(getMaxSampleNs(), attemptNs, nowNs);
+  }
+
+  /** Returns whether the node has answered a read that was sent after {@code attemptNs}. */
+  boolean hasAnsweredLaterRead(long attemptNs) {
+    return answeredAttemptNs - attemptNs > 0;
+  }
+
+  private void addSample(long sampleNs, long attemptNs, long nowNs) {
     if (sampleCount < WARM_UP_SAMPLE_COUNT) {
       sampleCount++;
     } else if (averageNs == 0) {

@@ -35,6 +35,7 @@ final class TopologyTracker {
   private static final long VERSION_VALIDITY_MS = 2000;
 
   private static final long RECONNECT_INTERVAL_MS = 100;
+  private static final long POLL_INTERVAL_MS = 1000;
 
   private static final long UNKNOWN_OFFSET = Long.MIN_VALUE;
 
@@ -52,6 +53,7 @@ final class TopologyTracker {
   private volatile long clusterTimeOffsetMs = UNKNOWN_OFFSET;
 
   private long updateTimeMs;
+  private long nextPollMs = Long.MIN_VALUE;
   private long nextReconnectMs = Long.MIN_VALUE;
   private @Nullable ErrorDetail searchError;
   private CompletableFuture<String> search = CompletableFuture.completedFuture("");
@@ -83,6 +85,14 @@ final class TopologyTracker {
   /** Returns why the last search failed, or null if a node has sent its table since. */
   @Nullable ErrorDetail getSearchError() {
     return searchError;
+  }
+
+  /** Refreshes a table that is a second old, because index nodes change without a new version. */
+  void pollTopology(long nowMs) {
+    if (nowMs >= nextPollMs) {
+      nextPollMs = nowMs + POLL_INTERVAL_MS;
+      refreshTopology();
+    }
   }
 
   /** Fetches the table from a random responsive node. Concurrent callers share one search. */

@@ -134,7 +134,8 @@ class ClientLivenessTest {
     public void onError(long callId, ErrorDetail error) {}
 
     @Override
-    public void onBatchEnd(long clusterTimeMs, long routingVersion) {}
+    public void onBatchEnd(
+        long clusterTimeMs, long routingVersion, boolean isIndexDeclared, boolean isIndexReady) {}
 
     @Override
     public void onWritable() {}

@@ -19,12 +19,16 @@ import io.raftgraph.protocol.v1.ClusterServiceGrpc;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.GetResponse;
 import io.raftgraph.protocol.v1.GraphServiceGrpc;
+import io.raftgraph.protocol.v1.MultiReadResponse;
 import io.raftgraph.protocol.v1.MutationResult;
 import io.raftgraph.protocol.v1.NodeStatus;
+import io.raftgraph.protocol.v1.ReadRequest;
 import io.raftgraph.protocol.v1.RoutingRequest;
 import io.raftgraph.protocol.v1.RoutingResponse;
 import io.raftgraph.protocol.v1.StatusRequest;
 import io.raftgraph.protocol.v1.StatusResponse;
+import io.raftgraph.protocol.v1.TraverseRequest;
+import io.raftgraph.protocol.v1.TraverseResponse;
 import io.raftgraph.protocol.v1.WriteResponse;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -96,6 +100,16 @@ final class FakeNode implements ServerInterceptor {
 
   /** The version in the response is this node's id. A get also echoes the key. */
   BatchResult.Builder createSuccess(BatchCall call) {
+    if (call.hasTraverse()) {
+      return BatchResult.newBuilder().setTraverse(createTraversal(call.getTraverse()));
+    }
+    if (call.hasMultiRead()) {
+      MultiReadResponse.Builder response = MultiReadResponse.newBuilder();
+      for (ReadRequest read : call.getMultiRead().getReadsList()) {
+        response.addResultsBuilder().setTraverse(createTraversal(read.getTraverse()));
+      }
+      return BatchResult.newBuilder().setMultiRead(response);
+    }
     return call.hasWrite()
         ? BatchResult.newBuilder()
             .setWrite(
@@ -106,6 +120,14 @@ final class FakeNode implements ServerInterceptor {
                     .setVersion(id)
                     .addProperties(
                         Elements.createProperty("key", call.getGet().getVertex().getKey())));
+  }
+
+  /** Has this node's id in {@code edges_examined}, and echoes the first label as the page token. */
+  private TraverseResponse createTraversal(TraverseRequest request) {
+    return TraverseResponse.newBuilder()
+        .setEdgesExamined(id)
+        .setNextPageToken(request.getSteps(0).getLabels(0))
+        .build();
   }
 
   static BatchResult.Builder createFailure(ErrorCode code) {
@@ -175,6 +197,8 @@ final class FakeNode implements ServerInterceptor {
       }
       BatchResponse.Builder response =
           BatchResponse.newBuilder()
+              .setIndexDeclared(routing.get().hasTraversalIndex())
+              .setIndexReady(routing.get().getReadyIndexNodesList().contains(id))
               .setRoutingVersion(routing.get().getRoutingVersion())
               .setClusterTimeMs(routing.get().getClusterTimeMs());
       for (BatchCall call : batch.getCallsList()) {

@@ -6,6 +6,7 @@ import io.raftgraph.protocol.v1.BatchResult;
 import io.raftgraph.protocol.v1.NodeInfo;
 import io.raftgraph.protocol.v1.RoutingResponse;
 import io.raftgraph.protocol.v1.ShardPlacement;
+import io.raftgraph.protocol.v1.TraversalIndexSchema;
 import io.raftgraph.protocol.v1.VertexId;
 import java.io.IOException;
 import java.time.Duration;
@@ -68,6 +69,16 @@ final class FakeNodes implements AutoCloseable {
             current.toBuilder()
                 .setLeaders(shard, nodeId)
                 .setRoutingVersion(current.getRoutingVersion() + 1)
+                .build());
+  }
+
+  void setIndexNodes(TraversalIndexSchema declaration, Integer... readyNodeIds) {
+    routing.updateAndGet(
+        current ->
+            current.toBuilder()
+                .setTraversalIndex(declaration)
+                .clearReadyIndexNodes()
+                .addAllReadyIndexNodes(List.of(readyNodeIds))
                 .build());
   }
 

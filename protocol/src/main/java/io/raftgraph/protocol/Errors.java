@@ -18,6 +18,14 @@ public final class Errors {
           "first_attempt_time_ms is older than write.deduplication.window, so this attempt was"
               + " refused; read the data to learn whether an earlier attempt was applied");
 
+  /** The result of a read that would take its {@code MultiRead} above the response limit. */
+  public static final ErrorDetail MULTI_READ_TOO_LARGE =
+      Errors.createDetail(
+          ErrorCode.LIMIT_EXCEEDED,
+          "the responses of this multi_read exceed "
+              + Limits.MAX_MULTI_READ_RESPONSE_BYTES
+              + " bytes; narrow this read, or send it alone");
+
   private Errors() {}
 
   public static ErrorDetail createDetail(ErrorCode code, String message) {

@@ -36,6 +36,10 @@ public final class Limits {
 
   public static final int MAX_READ_COUNT = 256;
 
+  /** Below the default limit of gRPC clients, with room for an error in place of each response. */
+  public static final int MAX_MULTI_READ_RESPONSE_BYTES =
+      ResponseSizeHeader.DEFAULT_BYTES - (256 << 10);
+
   private Limits() {}
 
   /**

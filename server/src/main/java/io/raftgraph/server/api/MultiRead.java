@@ -7,8 +7,6 @@ import com.google.protobuf.WireFormat;
 import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.Limits;
 import io.raftgraph.protocol.RaftGraphException;
-import io.raftgraph.protocol.ResponseSizeHeader;
-import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.MultiReadRequest;
 import io.raftgraph.protocol.v1.MultiReadResponse;
@@ -30,16 +28,6 @@ import org.jspecify.annotations.Nullable;
 final class MultiRead {
   private static final @Nullable ApiMethod[] METHODS_BY_FIELD_NUMBER =
       ApiMethods.indexAlternatives(ReadRequest.getDescriptor());
-
-  /** Below the default limit of gRPC clients, with room for an error in place of each response. */
-  private static final int MAX_RESPONSE_BYTES = ResponseSizeHeader.DEFAULT_BYTES - (256 << 10);
-
-  private static final ErrorDetail RESPONSES_TOO_LARGE =
-      Errors.createDetail(
-          ErrorCode.LIMIT_EXCEEDED,
-          "the responses of this multi_read exceed "
-              + MAX_RESPONSE_BYTES
-              + " bytes; narrow this read, or send it alone");
 
   /** Two tags and two lengths. */
   private static final int MAX_RESULT_HEADER_BYTES = 12;
@@ -144,13 +132,20 @@ final class MultiRead {
     }
 
     @Override
+    public boolean isRackLocal() {
+      return call.isRackLocal();
+    }
+
+    @Override
     protected SendBudget getSendBudget() {
       return call.getSendBudget();
     }
 
     @Override
     protected @Nullable ErrorDetail findSizeError(int resultBytes) {
-      return resultBytes > MAX_RESPONSE_BYTES - responseBytes ? RESPONSES_TOO_LARGE : null;
+      return resultBytes > Limits.MAX_MULTI_READ_RESPONSE_BYTES - responseBytes
+          ? Errors.MULTI_READ_TOO_LARGE
+          : null;
     }
 
     @Override

@@ -4,6 +4,7 @@ import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;
 import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.IndexNodes;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.BatchResponse;
@@ -45,8 +46,7 @@ final class BatchListener extends ServerCall.Listener<byte[]> {
   private final ServerCall<byte[], Slice> stream;
   private final ServerLoop loop = ServerLoop.getCurrent();
   private final SendBudget budget;
-  private final int maxMessageBytes;
-  private final boolean isRackLocal;
+  private final BatchOptions options;
   private final BatchWorker[] workers;
   private final LoopBalancer balancer;
   private final IntArrayList[] writeOffsetsByLoop;
@@ -67,11 +67,9 @@ final class BatchListener extends ServerCall.Listener<byte[]> {
   private boolean isMessageRequested;
   private boolean isHalfClosed;
 
-  BatchListener(
-      ApiContext api, ServerCall<byte[], Slice> stream, int maxMessageBytes, boolean isRackLocal) {
+  BatchListener(ApiContext api, ServerCall<byte[], Slice> stream, BatchOptions options) {
     this.api = api;
-    this.maxMessageBytes = maxMessageBytes;
-    this.isRackLocal = isRackLocal;
+    this.options = options;
     this.stream = stream;
     this.budget = GrpcConnection.of(stream).createBatchBudget();
     this.workers = new BatchWorker[api.loops().size()];
@@ -169,8 +167,7 @@ final class BatchListener extends ServerCall.Listener<byte[]> {
         api.dispatchers().get(loopIndex),
         stream,
         budget,
-        maxMessageBytes,
-        isRackLocal,
+        options,
         sink);
   }
 
@@ -276,6 +273,12 @@ final class BatchListener extends ServerCall.Listener<byte[]> {
         loop.getEngine().getClock().getSynchronizedTimeMs());
     response.writeVarintField(
         BatchResponse.ROUTING_VERSION_FIELD_NUMBER, engineLoop.getTopology().getRoutingVersion());
+    IndexNodes indexNodes = engineLoop.getNode().getIndexNodes();
+    if (indexNodes.getDeclaration() != null) {
+      response.writeVarintField(
+          BatchResponse.INDEX_READY_FIELD_NUMBER, indexNodes.isOwnIndexReady() ? 1 : 0);
+      response.writeVarintField(BatchResponse.INDEX_DECLARED_FIELD_NUMBER, 1);
+    }
     Slice encoded = new Slice().wrap(response);
     response = encoded.length() > 2 * BatchWorker.FLUSH_BYTES ? new WireWriter() : response.clear();
     if (!stream.isCancelled()) {

@@ -4,6 +4,7 @@ import com.google.protobuf.CodedOutputStream;
 import io.grpc.ServerCall;
 import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.ResponseSizeHeader;
+import io.raftgraph.protocol.compact.CompactEncoder;
 import io.raftgraph.protocol.v1.BatchResponse;
 import io.raftgraph.protocol.v1.BatchResult;
 import io.raftgraph.protocol.v1.ErrorCode;
@@ -37,6 +38,13 @@ final class BatchWorker {
   /** An upper bound of the bytes of a {@code BatchResponse} around its only response. */
   private static final int ENVELOPE_BYTES = 64;
 
+  /** A smaller response has too little repetition. */
+  private static final int MIN_COMPACTED_BYTES = 512;
+
+  /** Shared by the streams of a loop, so that its buffers stay in the processor's cache. */
+  private static final ThreadLocal<CompactEncoder> ENCODERS =
+      ThreadLocal.withInitial(CompactEncoder::new);
+
   private static final ErrorDetail INVALID_CALL =
       Errors.createDetail(
           ErrorCode.INVALID_ARGUMENT, "a BatchCall needs exactly one request and no unknown field");
@@ -49,8 +57,7 @@ final class BatchWorker {
   private final ServerCall<?, ?> stream;
   private final Principal principal;
   private final SendBudget budget;
-  private final int maxMessageBytes;
-  private final boolean isRackLocal;
+  private final BatchOptions options;
   private final ResultSink sink;
 
   private final Runnable flushTask = this::flushResults;
@@ -62,16 +69,14 @@ final class BatchWorker {
       RequestDispatcher dispatcher,
       ServerCall<?, ?> stream,
       SendBudget budget,
-      int maxMessageBytes,
-      boolean isRackLocal,
+      BatchOptions options,
       ResultSink sink) {
     this.loop = loop;
     this.dispatcher = dispatcher;
     this.stream = stream;
     this.principal = GuardedCall.getPrincipal(stream);
     this.budget = budget;
-    this.maxMessageBytes = maxMessageBytes;
-    this.isRackLocal = isRackLocal;
+    this.options = options;
     this.sink = sink;
   }
 
@@ -117,6 +122,20 @@ final class BatchWorker {
     byte[] encoded =
         error.equals(RequestDispatcher.OVERLOADED) ? ENCODED_OVERLOADED : error.toByteArray();
     addResult(id, BatchResult.ERROR_FIELD_NUMBER, encoded, 0, encoded.length);
+  }
+
+  private void addResponse(long id, int fieldNumber, byte[] bytes, int offset, int length) {
+    if (options.acceptsCompactResults()
+        && length >= MIN_COMPACTED_BYTES
+        && length <= CompactEncoder.MAX_INPUT_BYTES) {
+      CompactEncoder encoder = ENCODERS.get();
+      int compactLength = encoder.encode(bytes, offset, length);
+      if (compactLength < length) {
+        addResult(id, BatchResult.COMPACT_FIELD_NUMBER, encoder.getOutput(), 0, compactLength);
+        return;
+      }
+    }
+    addResult(id, fieldNumber, bytes, offset, length);
   }
 
   private void addResult(long id, int fieldNumber, byte[] bytes, int offset, int length) {
@@ -168,7 +187,7 @@ final class BatchWorker {
 
     @Override
     public boolean isRackLocal() {
-      return isRackLocal;
+      return options.isRackLocal();
     }
 
     @Override
@@ -178,21 +197,21 @@ final class BatchWorker {
 
     @Override
     protected @Nullable ErrorDetail findSizeError(int responseBytes) {
-      return responseBytes <= maxMessageBytes - ENVELOPE_BYTES
+      return responseBytes <= options.maxMessageBytes() - ENVELOPE_BYTES
           ? null
           : Errors.createDetail(
               ErrorCode.LIMIT_EXCEEDED,
               "the response has "
                   + responseBytes
                   + " bytes, and this stream accepts messages of "
-                  + maxMessageBytes
+                  + options.maxMessageBytes()
                   + "; narrow or page the request, or raise the client's limit and send it in the header "
                   + ResponseSizeHeader.KEY.name());
     }
 
     @Override
     protected void sendResponse(byte[] encodedResponse, int offset, int length) {
-      addResult(id, fieldNumber, encodedResponse, offset, length);
+      addResponse(id, fieldNumber, encodedResponse, offset, length);
     }
 
     @Override

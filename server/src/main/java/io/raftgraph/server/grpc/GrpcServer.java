@@ -19,9 +19,7 @@ import io.netty.handler.codec.http2.Http2Exception;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.BytesMarshaller;
 import io.raftgraph.protocol.DeadlineHeader;
-import io.raftgraph.protocol.RackLocalHeader;
 import io.raftgraph.protocol.RaftGraphException;
-import io.raftgraph.protocol.ResponseSizeHeader;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.GraphServiceGrpc;
 import io.raftgraph.server.api.ApiContext;
@@ -163,9 +161,7 @@ public final class GrpcServer {
           "this node is starting or is not yet in a cluster; retry, or use another node");
     }
     BatchListener listener =
-        new BatchListener(
-                api, call, ResponseSizeHeader.parseLimit(headers), RackLocalHeader.isSet(headers))
-            .open();
+        new BatchListener(api, call, BatchOptions.parseHeaders(headers)).open();
     batchStreams.add(listener);
     listener.getCompletion().thenRun(() -> batchStreams.remove(listener));
     return listener;

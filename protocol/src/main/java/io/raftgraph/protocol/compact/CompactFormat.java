@@ -1,0 +1,66 @@
+package io.raftgraph.protocol.compact;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
+/**
+ * The format that {@link CompactEncoder} writes. It is LZ77 plus packed identifiers, whose random
+ * hexadecimal digits are most of a result and which back references cannot shorten.
+ *
+ * <pre>
+ * encoding  = decodedLength:varint sequence*
+ * sequence  = token:u8 [literalCount - 31:varint] literals [length:u8 distance:u16] [identifier]
+ * token     = identifierKind:2 repeatsMatch:1 min(literalCount, 31):5, from the highest bit
+ * </pre>
+ *
+ * A sequence appends its literals, then {@code length} bytes that begin {@code distance} bytes
+ * earlier, then its identifier. With {@code repeatsMatch}, length and distance are those of the
+ * previous sequence. The length may be 0, and the distance is never below it.
+ */
+final class CompactFormat {
+  static final int LITERAL_COUNT_MASK = 31;
+  static final int REPEATS_MATCH = 1 << 5;
+  static final int KIND_SHIFT = 6;
+  static final int MAX_MATCH_LENGTH = 255;
+
+  static final int KIND_NONE = 0;
+
+  /** A lowercase UUID in its usual text form, packed into 16 bytes. */
+  static final int KIND_UUID = 1;
+
+  /** 16 lowercase hexadecimal digits, packed into 8 bytes. */
+  static final int KIND_HEX = 2;
+
+  static final int UUID_LENGTH = 36;
+  static final int HEX_LENGTH = 16;
+
+  static final VarHandle SHORT = createView(short[].class);
+  static final VarHandle INT = createView(int[].class);
+  static final VarHandle LONG = createView(long[].class);
+
+  private static final long ONES = 0x0101010101010101L;
+  private static final long LOW_NIBBLES = 0x0F * ONES;
+
+  private CompactFormat() {}
+
+  /** Returns the decoded length of an identifier of {@code kind}. */
+  static int getTextLength(int kind) {
+    return kind == KIND_UUID ? UUID_LENGTH : kind == KIND_HEX ? HEX_LENGTH : 0;
+  }
+
+  /** Returns the value of each byte as a digit. Invalid digits get arbitrary values below 16. */
+  static long parseDigits(long digits) {
+    return ((digits & LOW_NIBBLES) + 9 * ((digits >>> 6) & ONES)) & LOW_NIBBLES;
+  }
+
+  /** Returns the lowercase hexadecimal digit for the low nibble of each byte. */
+  static long formatDigits(long nibbles) {
+    long values = nibbles & LOW_NIBBLES;
+    return values + '0' * ONES + ('a' - '0' - 10) * (((values + 6 * ONES) >>> 4) & ONES);
+  }
+
+  private static VarHandle createView(Class<?> arrayType) {
+    return MethodHandles.byteArrayViewVarHandle(arrayType, ByteOrder.LITTLE_ENDIAN);
+  }
+}
