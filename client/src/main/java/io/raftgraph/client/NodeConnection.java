@@ -80,9 +80,7 @@ final class NodeConnection implements BatchStream.Listener {
   private boolean fetchingTopology;
 
   /** Linking a lambda at the first failover would discard the compiled response path. */
-  @SuppressWarnings("UnnecessaryLambda")
-  private final BiConsumer<Void, Throwable> onTopologyFetched =
-      (unused, failure) -> fetchingTopology = false;
+  private final BiConsumer<Void, Throwable> onTopologyFetched = this::endTopologyFetch;
 
   private boolean flushScheduled;
   private long lastFlushNs = System.nanoTime();
@@ -313,6 +311,10 @@ final class NodeConnection implements BatchStream.Listener {
     return true;
   }
 
+  private void endTopologyFetch(@Nullable Void unusedResult, @Nullable Throwable unusedFailure) {
+    fetchingTopology = false;
+  }
+
   private void onFlushTimer() {
     flushScheduled = false;
     flush();
@@ -372,7 +374,7 @@ final class NodeConnection implements BatchStream.Listener {
     tracker
         .fetchTopology(address, PROBE_TIMEOUT_MS)
         .whenComplete(
-            (unused, failure) -> {
+            (noResult, failure) -> {
               probing = false;
               if (failed || receiveTimeMs != previousReceiveTimeMs) {
                 return;

@@ -144,7 +144,7 @@ final class TopologyTracker {
 
   /** Fetches the table from the node at {@code address}. */
   CompletableFuture<Void> fetchTopology(String address, long fetchTimeoutMs) {
-    return fetchRouting(address, fetchTimeoutMs).thenAccept(unused -> {});
+    return fetchRouting(address, fetchTimeoutMs).thenAccept(routing -> {});
   }
 
   private CompletableFuture<RoutingResponse> fetchRouting(String address, long fetchTimeoutMs) {
