@@ -19,6 +19,7 @@
     <module>raft</module>
     <module>storage</module>
     <module>graph</module>
+    <module>index</module>
     <module>cypher</module>
     <module>engine</module>
     <module>server</module>
@@ -100,6 +101,11 @@
       <dependency>
         <groupId>io.raftgraph</groupId>
         <artifactId>raftgraph-graph</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.raftgraph</groupId>
+        <artifactId>raftgraph-index</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

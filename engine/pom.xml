@@ -19,6 +19,10 @@
       <artifactId>raftgraph-graph</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.raftgraph</groupId>
+      <artifactId>raftgraph-index</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.micrometer</groupId>
       <artifactId>micrometer-core</artifactId>
       <version>1.18.0</version>

@@ -28,6 +28,7 @@ class ArchitectureTest {
           "raft",
           "storage",
           "graph",
+          "index",
           "cypher",
           "engine",
           "server",
@@ -41,7 +42,7 @@ class ArchitectureTest {
           .withImportOption(location -> !location.contains("/protocol/v1/"))
           .importPackages("io.raftgraph");
   private static final String[] DETERMINISTIC_PACKAGES =
-      toPackages(Stream.of("raft", "storage", "graph", "cypher", "engine"));
+      toPackages(Stream.of("raft", "storage", "graph", "index", "cypher", "engine"));
 
   private static String[] toPackages(Stream<String> modules) {
     return modules.map(module -> "io.raftgraph." + module + "..").toArray(String[]::new);
@@ -54,9 +55,10 @@ class ArchitectureTest {
     "raft, ''",
     "storage, ''",
     "graph, protocol storage",
+    "index, protocol storage graph",
     "cypher, ''",
-    "engine, protocol storage graph raft",
-    "server, protocol storage graph raft engine",
+    "engine, protocol storage graph index raft",
+    "server, protocol storage graph index raft engine",
     "bulk, protocol client storage graph server",
     "bench, protocol client server",
     "cli, protocol storage graph engine server client bulk bench"

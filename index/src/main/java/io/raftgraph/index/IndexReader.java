@@ -1,0 +1,239 @@
+package io.raftgraph.index;
+
+import io.raftgraph.graph.schema.IndexLayout;
+import io.raftgraph.graph.store.Slice;
+import io.raftgraph.graph.store.VertexIds;
+import io.raftgraph.index.dictionary.DictionaryCursor;
+import io.raftgraph.index.dictionary.VertexDictionary;
+import io.raftgraph.index.memory.Epochs;
+import io.raftgraph.index.memory.NativeBytes;
+import io.raftgraph.index.memory.PageTable;
+import io.raftgraph.index.memory.References;
+import io.raftgraph.index.record.RecordTable;
+import io.raftgraph.protocol.wire.WireWriter;
+import org.agrona.UnsafeApi;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads one published state of each part, from {@link #begin} to {@link #end}. It takes no lock and
+ * delays no writer, but the memory of changed vertices is not reused meanwhile. Vertex ids and
+ * cursors are valid only in between, and a returned slice only until the next call. Reusable, by
+ * one thread at a time.
+ */
+public final class IndexReader implements AutoCloseable {
+  public static final int NO_VERTEX = VertexDictionary.NO_VERTEX;
+
+  /** The start of a record has its directory and its row. */
+  private static final int PREFETCHED_RECORD_BYTES = NativeBytes.CACHE_LINE_BYTES;
+
+  final DictionaryCursor ids;
+
+  private final TraversalIndex index;
+  private final VertexDictionary dictionary;
+  private final int scope;
+  private final Epochs.Guard guard;
+
+  /** By shard. */
+  private final @Nullable PartState[] states;
+
+  private final WireWriter leftId = new WireWriter();
+
+  /** Odd between {@link #begin} and {@link #end}. */
+  private long readNumber;
+
+  /** Keeps the compiler from removing the loads of a prefetch. */
+  @SuppressWarnings("UnusedVariable")
+  private int loadedSum;
+
+  IndexReader(TraversalIndex index, int scope) {
+    this.index = index;
+    this.scope = scope;
+    dictionary = index.dictionary;
+    ids = new DictionaryCursor(dictionary);
+    guard = index.epochs.createGuard(scope);
+    states = new PartState[index.getShardCount()];
+  }
+
+  public IndexLayout getLayout() {
+    return index.getLayout();
+  }
+
+  /** Pins the published states. Ends the former read, if it is open. */
+  public void begin() {
+    readNumber += isOpen() ? 2 : 1;
+    guard.enter();
+    int firstShard = scope == Epochs.ALL_SCOPES ? 0 : scope;
+    int endShard = scope == Epochs.ALL_SCOPES ? states.length : scope + 1;
+    for (int shard = firstShard; shard < endShard; shard++) {
+      states[shard] = index.publishedStates.get(shard);
+    }
+  }
+
+  /** Does nothing unless a read is open. */
+  public void end() {
+    if (isOpen()) {
+      readNumber++;
+      guard.exit();
+    }
+  }
+
+  /** Returns whether {@code shard} had a published part. Only such a shard can be read. */
+  public boolean hasPart(int shard) {
+    checkOpen();
+    return states[shard] != null;
+  }
+
+  public long getAppliedIndex(int shard) {
+    return getState(shard).appliedIndex();
+  }
+
+  public @Nullable Object getAttachment(int shard) {
+    return getState(shard).attachment();
+  }
+
+  /**
+   * Returns the id of an encoded {@code VertexId}. It may be {@link #NO_VERTEX} if no pinned row or
+   * half names the vertex. An id does not mean that the vertex exists.
+   */
+  public int findVertex(Slice encodedId) {
+    checkOpen();
+    if (scope != Epochs.ALL_SCOPES) {
+      throw new IllegalStateException("a reader of one shard cannot find vertices");
+    }
+    return ids.findVertex(encodedId, DictionaryCursor.hashVertex(encodedId));
+  }
+
+  /**
+   * Returns the next vertex of {@code shard} that has a row or a list, or {@link #NO_VERTEX}, in no
+   * meaningful order. {@code afterVertex} is the former result, or {@link #NO_VERTEX} to start.
+   */
+  public int findNextVertex(int shard, int afterVertex) {
+    PartState state = getState(shard);
+    int limit = state.headPages().length * PageTable.WORDS_PER_PAGE;
+    int start = afterVertex == NO_VERTEX ? 0 : dictionary.getIndex(afterVertex) + 1;
+    for (int next = start; next < limit; next++) {
+      if (RecordTable.findRecord(state.headPages(), next, state.version()) != References.NULL) {
+        return dictionary.getVertex(shard, next);
+      }
+    }
+    return NO_VERTEX;
+  }
+
+  public int getShard(int vertex) {
+    return dictionary.getShard(vertex);
+  }
+
+  /** Appends the encoded {@code VertexId}. */
+  public void writeVertexId(int vertex, WireWriter output) {
+    checkOpen();
+    ids.writeEncodedId(vertex, output);
+  }
+
+  /** Appends the vertex's key in the form of {@code KeyCodec}, and returns its label. */
+  public Slice writeStoredKey(int vertex, WireWriter output) {
+    checkOpen();
+    return ids.writeStoredKey(vertex, output);
+  }
+
+  public Slice getLabel(int vertex) {
+    checkOpen();
+    return ids.getLabel(vertex);
+  }
+
+  public Slice getKey(int vertex) {
+    checkOpen();
+    return ids.getKey(vertex);
+  }
+
+  /** Compares by label and then by key, each by its UTF-8 bytes. */
+  public int compareVertices(int left, int right) {
+    writeVertexId(left, leftId.clear());
+    return VertexIds.compare(new Slice().wrap(leftId), ids.getEncodedId(right));
+  }
+
+  /** Loads the rows of {@code vertices} from {@code start} to before {@code end}, in parallel. */
+  public void prefetchVertices(int[] vertices, int start, int end) {
+    checkOpen();
+    int sum = 0;
+    for (int position = start; position < end; position++) {
+      PartState state = findState(vertices[position]);
+      long head =
+          state == null
+              ? 0
+              : RecordTable.findHeadAddress(
+                  state.headPages(), dictionary.getIndex(vertices[position]));
+      sum += head == 0 ? 0 : UnsafeApi.getByte(head);
+    }
+    for (int position = start; position < end; position++) {
+      long record =
+          findState(vertices[position]) == null ? References.NULL : findRecord(vertices[position]);
+      if (record != References.NULL) {
+        sum +=
+            NativeBytes.loadCacheLines(
+                References.getAddress(record),
+                Math.min(References.getSize(record), PREFETCHED_RECORD_BYTES));
+      }
+    }
+    loadedSum += sum;
+  }
+
+  /** Loads the labels and keys of {@code vertices} from {@code start} to before {@code end}. */
+  public void prefetchKeys(int[] vertices, int start, int end) {
+    checkOpen();
+    for (int position = start; position < end; position++) {
+      if (vertices[position] != NO_VERTEX) {
+        ids.prefetchKey(vertices[position]);
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    end();
+    guard.close();
+  }
+
+  long getReadNumber() {
+    return readNumber;
+  }
+
+  /** Keeps a cursor from reading memory that may have been freed. */
+  void checkReadNumber(long cursorReadNumber) {
+    if (cursorReadNumber != readNumber) {
+      throw new IllegalStateException("the cursor was not opened in the current read");
+    }
+  }
+
+  /** Returns the pinned record of {@code vertex}, which may be {@link #NO_VERTEX}, or NULL. */
+  long findRecord(int vertex) {
+    if (vertex == NO_VERTEX) {
+      checkOpen();
+      return References.NULL;
+    }
+    PartState state = getState(getShard(vertex));
+    return RecordTable.findRecord(state.headPages(), dictionary.getIndex(vertex), state.version());
+  }
+
+  private @Nullable PartState findState(int vertex) {
+    return vertex == NO_VERTEX ? null : states[getShard(vertex)];
+  }
+
+  private PartState getState(int shard) {
+    checkOpen();
+    PartState state = states[shard];
+    if (state == null) {
+      throw new IllegalStateException("the index has no part of shard " + shard);
+    }
+    return state;
+  }
+
+  private boolean isOpen() {
+    return (readNumber & 1) != 0;
+  }
+
+  private void checkOpen() {
+    if (!isOpen()) {
+      throw new IllegalStateException("the reader has no open read");
+    }
+  }
+}

@@ -1,0 +1,189 @@
+package io.raftgraph.index;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.CodedInputStream;
+import io.raftgraph.graph.schema.IndexedLabel;
+import io.raftgraph.graph.store.EdgeDirection;
+import io.raftgraph.graph.store.KeyCodec;
+import io.raftgraph.graph.store.PropertyReader;
+import io.raftgraph.graph.store.Slice;
+import io.raftgraph.graph.store.Varints;
+import io.raftgraph.index.list.Columns;
+import io.raftgraph.index.list.ListCursor;
+import io.raftgraph.index.record.StoredProperties;
+import io.raftgraph.index.record.VertexRecords;
+import io.raftgraph.protocol.PropertyType;
+import io.raftgraph.protocol.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A reusable cursor over one edge list, in edge order. The accessors of an edge may be called after
+ * {@link #next} has returned true, until the read ends. Slices are valid until the cursor moves.
+ */
+public final class IndexedEdgeCursor extends IndexedElement {
+  private final IndexReader reader;
+  private final ListCursor list = new ListCursor();
+  private final Slice entries = new Slice();
+
+  private @Nullable IndexedLabel label;
+  private long readNumber = -1;
+  private long fromMs;
+  private long timestampMs;
+
+  /** The ranks of the remaining edges, of which those before {@link #fromMs} do not count. */
+  private int nextRank;
+
+  private int endRank;
+
+  public IndexedEdgeCursor(IndexReader reader) {
+    this.reader = reader;
+  }
+
+  public IndexedEdgeCursor open(int vertex, IndexedLabel edgeLabel, EdgeDirection direction) {
+    return open(vertex, edgeLabel, direction, Long.MIN_VALUE, Long.MAX_VALUE);
+  }
+
+  /**
+   * Opens the window {@code windowFromMs <= t < toMs}. {@code Long.MAX_VALUE} means no upper bound.
+   * {@code vertex} may be NO_VERTEX.
+   */
+  public IndexedEdgeCursor open(
+      int vertex, IndexedLabel edgeLabel, EdgeDirection direction, long windowFromMs, long toMs) {
+    if (!edgeLabel.hasDirection(direction)) {
+      throw new IllegalArgumentException("the index lacks the direction " + direction);
+    }
+    long record = reader.findRecord(vertex);
+    list.open(
+        VertexRecords.findSection(record, VertexRecords.getListSection(edgeLabel, direction)),
+        VertexRecords.getColumnCount(edgeLabel));
+    label = edgeLabel;
+    readNumber = reader.getReadNumber();
+    fromMs = windowFromMs;
+    nextRank = toMs == Long.MAX_VALUE ? 0 : list.countEdgesFrom(toMs);
+    endRank = list.getDegree();
+    return this;
+  }
+
+  /**
+   * Opens the edges that follow the position ({@code afterTimestampMs}, {@code afterNeighbor},
+   * {@code afterKey}), which need not exist, and that are not older than {@code windowFromMs}.
+   */
+  public IndexedEdgeCursor openAfter(
+      int vertex,
+      IndexedLabel edgeLabel,
+      EdgeDirection direction,
+      long windowFromMs,
+      long afterTimestampMs,
+      Slice afterNeighbor,
+      Slice afterKey) {
+    open(vertex, edgeLabel, direction, windowFromMs, Long.MAX_VALUE);
+    int position = list.searchPosition(afterTimestampMs, afterNeighbor, afterKey, reader.ids);
+    nextRank = position >= 0 ? position + 1 : ~position;
+    return this;
+  }
+
+  /** Returns the number of edges in the whole list, regardless of the window. */
+  public long degree() {
+    return list.getDegree();
+  }
+
+  /** Returns the number of edges of the window after the current one, without reading them. */
+  public int countRemaining() {
+    reader.checkReadNumber(readNumber);
+    int count = Math.max(0, Math.min(endRank, list.countEdgesFrom(fromMs)) - nextRank);
+    if (nextRank > 0) {
+      list.moveTo(nextRank - 1);
+    }
+    return count;
+  }
+
+  public boolean next() {
+    reader.checkReadNumber(readNumber);
+    if (nextRank >= endRank) {
+      return false;
+    }
+    list.moveTo(nextRank);
+    timestampMs = list.getTimestampMs();
+    if (timestampMs < fromMs) {
+      endRank = nextRank;
+      return false;
+    }
+    nextRank++;
+    return true;
+  }
+
+  public long timestampMs() {
+    return timestampMs;
+  }
+
+  public int neighbor() {
+    return list.getNeighbor();
+  }
+
+  public Slice key() {
+    return list.getKey();
+  }
+
+  /** Only a label with whole edges has versions. */
+  public long version() {
+    if (!getStoredLabel().isWhole()) {
+      throw new IllegalStateException("the index lacks the versions of this label's edges");
+    }
+    byte[] tail = list.getTail().array();
+    return Varints.readLong(tail, KeyCodec.skipKey(tail, 0));
+  }
+
+  /** Returns whether {@link #getInteger} has the value. If not, it may be absent or of any type. */
+  public boolean hasInteger(int propertyIndex) {
+    return getStoredLabel().getPropertyType(propertyIndex) == PropertyType.INTEGER
+        && isColumnFilled(propertyIndex);
+  }
+
+  public long getInteger(int propertyIndex) {
+    return CodedInputStream.decodeZigZag64(list.getValue(Columns.FIRST_PROPERTY + propertyIndex));
+  }
+
+  /** Appends the edge, but for its timestamp and neighbor, for {@link PartLoader#addStoredEdge}. */
+  public void writeStoredEdge(WireWriter output) {
+    int columnCount = VertexRecords.getColumnCount(getStoredLabel());
+    for (int column = Columns.EMPTY_MASK; column < columnCount; column++) {
+      output.writeVarint(list.getValue(column));
+    }
+    list.getTail().writeDelimited(output);
+  }
+
+  @Override
+  public int getStoredPropertyBytes() {
+    return list.getTailLength();
+  }
+
+  @Override
+  IndexedLabel getStoredLabel() {
+    return requireNonNull(label);
+  }
+
+  @Override
+  Slice readEntries() {
+    Slice tail = list.getTail();
+    int offset = KeyCodec.skipKey(tail.array(), 0);
+    if (getStoredLabel().isWhole()) {
+      offset = Varints.skip(tail.array(), offset);
+    }
+    return entries.wrap(tail.array(), offset, tail.end() - offset);
+  }
+
+  @Override
+  boolean readColumn(int propertyIndex, PropertyReader result) {
+    int kind = StoredProperties.getColumnKind(getStoredLabel().getPropertyType(propertyIndex));
+    if (kind == 0 || !isColumnFilled(propertyIndex)) {
+      return false;
+    }
+    result.setWireValue(kind, list.getValue(Columns.FIRST_PROPERTY + propertyIndex));
+    return true;
+  }
+
+  private boolean isColumnFilled(int propertyIndex) {
+    return (list.getValue(Columns.EMPTY_MASK) & (1L << propertyIndex)) == 0;
+  }
+}

@@ -1,0 +1,236 @@
+package io.raftgraph.index;
+
+import io.raftgraph.graph.log.ChangeView;
+import io.raftgraph.graph.log.EntryDecoder;
+import io.raftgraph.graph.schema.IndexedLabel;
+import io.raftgraph.index.record.Compactor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Changes one shard's part of a {@link TraversalIndex}. Readers see nothing of the changes until
+ * {@link #publish}, and then all of them. One thread at a time uses a writer; it never waits for a
+ * reader. After an exception, the part must be dropped.
+ */
+public final class PartWriter implements AutoCloseable {
+  /** Reclaiming reads the guards of all readers, so a publication does it only for a batch. */
+  private static final int MIN_RECLAIMED_COUNT = 32;
+
+  /** With each applied change, so that reclaiming outpaces retiring without a long pause. */
+  private static final int RECLAIMED_COUNT_PER_CHANGE = 32;
+
+  final TraversalIndex index;
+  final PartStorage storage;
+
+  private final ChangeApplier applier;
+  private final Compactor compactor;
+  private final EntryDecoder decoder = new EntryDecoder();
+
+  private @Nullable PartState publishedState;
+  private @Nullable PartLoader loader;
+  private @Nullable PartReleaser releaser;
+  private int unpublishedChangeCount;
+
+  /** Whether heap buffers may hold deleted data. */
+  private boolean hasDeleted;
+
+  private boolean isClosed;
+
+  PartWriter(TraversalIndex index, int shard) {
+    this.index = index;
+    storage = new PartStorage(index, shard);
+    applier = new ChangeApplier(storage);
+    compactor = new Compactor(storage.records);
+  }
+
+  public TraversalIndex getIndex() {
+    return index;
+  }
+
+  public int getShard() {
+    return storage.shard;
+  }
+
+  /** Returns the native memory of this part, without the shared dictionary. Thread-safe. */
+  public long getMemoryBytes() {
+    return storage.account.getUsedBytes();
+  }
+
+  public long getRowCount() {
+    return storage.rowCount;
+  }
+
+  public long getHalfCount() {
+    return storage.halfCount;
+  }
+
+  public boolean applyEntry(byte[] payload) {
+    return applyEntry(payload, 0, payload.length);
+  }
+
+  /** Applies a committed data entry and returns true, unless the index is full. */
+  public boolean applyEntry(byte[] array, int offset, int length) {
+    if (index.isFull()) {
+      return false;
+    }
+    for (decoder.wrap(array, offset, length); decoder.nextRecord(); ) {
+      if (decoder.isChange() && (decoder.change().isVertex() || isIndexedHalf())) {
+        applyChange(decoder.completeChange());
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Applies a change, if the layout selects it, even if the index is full. Of the before image,
+   * only {@code hasBefore} is read. A delete is fastest with its edge's timestamp.
+   */
+  public void applyChange(ChangeView change) {
+    checkWritable();
+    unpublishedChangeCount++;
+    hasDeleted |= !change.isPut();
+    storage.guard.enter();
+    try {
+      applier.applyChange(change);
+    } finally {
+      storage.guard.exit();
+    }
+  }
+
+  /**
+   * Shows the applied changes to readers that begin from now on, together with {@code appliedIndex}
+   * and the immutable {@code attachment}.
+   */
+  public void publish(long appliedIndex, @Nullable Object attachment) {
+    checkWritable();
+    PartState state =
+        new PartState(
+            storage.records.getHeadPages(),
+            storage.records.getUnpublishedVersion(),
+            appliedIndex,
+            attachment);
+    if (publishedState == null) {
+      index.publishedStates.set(storage.shard, state);
+    } else if (!index.publishedStates.compareAndSet(storage.shard, publishedState, state)) {
+      throw new IllegalStateException("another part of shard " + storage.shard + " is published");
+    }
+    publishedState = state;
+    storage.records.startNextVersion();
+    if (storage.records.getRetiredCount() >= MIN_RECLAIMED_COUNT) {
+      reclaimItems(
+          Math.clamp((long) unpublishedChangeCount * RECLAIMED_COUNT_PER_CHANGE, 256, 1 << 30));
+    }
+    unpublishedChangeCount = 0;
+  }
+
+  /**
+   * Zeroes and frees old versions, releases unused ids and compacts, or releases a dropped part. It
+   * handles about {@code workLimit} records, and returns whether more can be done at once. The
+   * owner calls it regularly; deleted data leaves memory only then.
+   */
+  public boolean maintain(int workLimit) {
+    if (isClosed) {
+      return false;
+    }
+    boolean hasMoreWork = reclaimItems(workLimit) > 0;
+    if (releaser != null) {
+      storage.guard.enter();
+      try {
+        hasMoreWork |= releaser.releaseMemory(workLimit);
+      } finally {
+        storage.guard.exit();
+      }
+    } else if (loader == null && publishedState != null) {
+      hasMoreWork |= compactor.compactRecords(workLimit);
+    }
+    hasMoreWork |= storage.dictionary.reclaimMemory(workLimit);
+    if (hasDeleted && !hasMoreWork && loader == null) {
+      hasDeleted = storage.records.getRetiredCount() > 0;
+      storage.clearBuffers();
+      applier.clearBuffers();
+    }
+    if (releaser != null && releaser.isReleased()) {
+      close();
+    }
+    return hasMoreWork && !isClosed;
+  }
+
+  /**
+   * Hides this part from readers that begin from now on, and abandons a load. The owner calls
+   * {@link #maintain} until the part {@link #isReleased}. Later calls do nothing.
+   */
+  public void drop() {
+    if (releaser != null || isClosed) {
+      return;
+    }
+    if (loader != null) {
+      loader.finish();
+    }
+    withdrawState();
+    storage.records.startNextVersion();
+    releaser = new PartReleaser(storage, index.epochs);
+  }
+
+  public boolean isReleased() {
+    return isClosed;
+  }
+
+  /**
+   * Frees the part at once, so no reader may be open. Unlike {@link #drop}, it leaves the part's
+   * ids in the dictionary until the index is closed.
+   */
+  @Override
+  public void close() {
+    if (!isClosed) {
+      isClosed = true;
+      withdrawState();
+      storage.records.freeMemory(Integer.MAX_VALUE);
+      storage.identities.freeMemory();
+      storage.guard.close();
+      index.writers.remove(this);
+    }
+  }
+
+  void beginLoad(PartLoader newLoader) {
+    checkWritable();
+    if (publishedState != null || storage.rowCount + storage.halfCount > 0) {
+      throw new IllegalStateException("only a new part can be loaded");
+    }
+    loader = newLoader;
+  }
+
+  void endLoad() {
+    loader = null;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  boolean isLoadedBy(PartLoader candidate) {
+    return loader == candidate && !isClosed;
+  }
+
+  private boolean isIndexedHalf() {
+    IndexedLabel label = storage.layout.findEdgeLabel(decoder.edgeLabel());
+    return label != null && label.hasDirection(decoder.change().getDirection());
+  }
+
+  private int reclaimItems(int maxCount) {
+    storage.guard.enter();
+    try {
+      return storage.records.reclaimItems(maxCount);
+    } finally {
+      storage.guard.exit();
+    }
+  }
+
+  private void withdrawState() {
+    if (publishedState != null) {
+      index.publishedStates.compareAndSet(storage.shard, publishedState, null);
+    }
+  }
+
+  private void checkWritable() {
+    if (releaser != null || isClosed || loader != null) {
+      throw new IllegalStateException(
+          "the part of shard " + storage.shard + " is dropped, closed or being loaded");
+    }
+  }
+}

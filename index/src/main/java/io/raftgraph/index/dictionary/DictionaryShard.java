@@ -1,0 +1,214 @@
+package io.raftgraph.index.dictionary;
+
+import static io.raftgraph.index.memory.PageTable.WORDS_PER_PAGE;
+
+import io.raftgraph.index.memory.MemoryAccount;
+import io.raftgraph.index.memory.PageTable;
+import io.raftgraph.protocol.wire.WireWriter;
+import java.util.function.Consumer;
+import org.agrona.UnsafeApi;
+
+/**
+ * A hash table from the stored ids of one shard's vertices to their {@link KeySlots}. Look-ups take
+ * no lock, but need a guard of the dictionary's scope. Only adding and removing a vertex lock.
+ *
+ * <p>An entry has the hash in its high half, and the slot's index plus 1 in its low half.
+ */
+final class DictionaryShard {
+  static final int ABSENT = -1;
+
+  private static final long EMPTY = 0;
+  private static final long TOMBSTONE = 0xFFFF_FFFFL;
+  private static final double MAX_LOAD = 0.8;
+  private static final double LOAD_AFTER_REHASH = 0.55;
+  private static final double MIN_LOAD = 0.15;
+
+  final KeySlots slots;
+
+  private final MemoryAccount account;
+
+  /** Runs its argument once no thread can read what is now unreachable. */
+  private final Consumer<Runnable> retirer;
+
+  private PageTable table;
+
+  /** The pages of {@link #table}; empty before the first vertex. */
+  private volatile long[] tablePages;
+
+  private volatile int vertexCount;
+
+  /** Includes tombstones. */
+  private int usedEntryCount;
+
+  DictionaryShard(MemoryAccount account, int maxVertexCount, Consumer<Runnable> retirer) {
+    this.account = account;
+    this.retirer = retirer;
+    slots = new KeySlots(account, maxVertexCount);
+    table = new PageTable(account);
+    tablePages = table.getPages();
+  }
+
+  int getVertexCount() {
+    return vertexCount;
+  }
+
+  /** Returns the index of {@code storedId}, or {@link #ABSENT}. */
+  int findIndex(int hash, WireWriter storedId) {
+    long[] pages = tablePages;
+    if (pages.length == 0) {
+      return ABSENT;
+    }
+    for (int position = getHome(pages, hash); ; position = getNext(pages, position)) {
+      long entry = readEntry(pages, position);
+      if (entry == EMPTY) {
+        return ABSENT;
+      }
+      if (getHash(entry) == hash
+          && entry != TOMBSTONE
+          && slots.hasStoredId(getIndex(entry), storedId)) {
+        return getIndex(entry);
+      }
+    }
+  }
+
+  /** Loads the first entry that a look-up of {@code hash} reads. */
+  int loadHomeEntry(int hash) {
+    long[] pages = tablePages;
+    return pages.length == 0
+        ? 0
+        : UnsafeApi.getInt(PageTable.getWordAddress(pages, getHome(pages, hash)));
+  }
+
+  /** Returns the first index with {@code hash}, or {@link #ABSENT}, without reading its slot. */
+  int guessIndex(int hash) {
+    long[] pages = tablePages;
+    if (pages.length == 0) {
+      return ABSENT;
+    }
+    for (int position = getHome(pages, hash); ; position = getNext(pages, position)) {
+      long entry = readEntry(pages, position);
+      if (entry == EMPTY || (getHash(entry) == hash && entry != TOMBSTONE)) {
+        return getIndex(entry);
+      }
+    }
+  }
+
+  /** Adds a reference to {@code storedId}, which may be new, and returns its index. */
+  int acquireIndex(int hash, WireWriter storedId) {
+    int index = findIndex(hash, storedId);
+    return index != ABSENT && tryAddReference(index) ? index : acquireWithLock(hash, storedId);
+  }
+
+  /** Removes a reference, and returns whether the caller must call {@link #removeIfUnused}. */
+  boolean releaseIndex(int index) {
+    return UnsafeApi.getAndAddInt(null, slots.getCountAddress(index), -1) == 1;
+  }
+
+  /** The caller has held a guard since before {@link #releaseIndex}, so the slot is not reused. */
+  synchronized void removeIfUnused(int index, int hash) {
+    if (!UnsafeApi.compareAndSetInt(null, slots.getCountAddress(index), 0, KeySlots.REMOVED)) {
+      return;
+    }
+    long[] pages = tablePages;
+    int position = getHome(pages, hash);
+    while (readEntry(pages, position) != createEntry(hash, index)) {
+      position = getNext(pages, position);
+    }
+    UnsafeApi.putLongVolatile(null, PageTable.getWordAddress(pages, position), TOMBSTONE);
+    vertexCount = vertexCount - 1;
+    retirer.accept(() -> freeSlot(index));
+    if (pages.length > 1 && vertexCount < MIN_LOAD * pages.length * WORDS_PER_PAGE) {
+      rehashTable();
+    }
+  }
+
+  synchronized void freeMemory() {
+    table.freePages();
+    tablePages = table.getPages();
+    slots.freeMemory();
+  }
+
+  private boolean tryAddReference(int index) {
+    long address = slots.getCountAddress(index);
+    while (true) {
+      int count = UnsafeApi.getIntVolatile(null, address);
+      if (count == KeySlots.REMOVED) {
+        return false;
+      }
+      if (UnsafeApi.compareAndSetInt(null, address, count, Math.incrementExact(count))) {
+        return true;
+      }
+    }
+  }
+
+  private synchronized int acquireWithLock(int hash, WireWriter storedId) {
+    int index = findIndex(hash, storedId);
+    if (index != ABSENT && tryAddReference(index)) {
+      return index;
+    }
+    if (usedEntryCount >= MAX_LOAD * tablePages.length * WORDS_PER_PAGE) {
+      rehashTable();
+    }
+    index = slots.addSlot(storedId);
+    insertEntry(tablePages, createEntry(hash, index));
+    usedEntryCount++;
+    vertexCount = vertexCount + 1;
+    return index;
+  }
+
+  private synchronized void freeSlot(int index) {
+    slots.freeSlot(index);
+  }
+
+  /** Positions ascend with the hashes in both tables, so the copy is nearly sequential. */
+  private void rehashTable() {
+    PageTable oldTable = table;
+    long[] oldPages = tablePages;
+    table = new PageTable(account);
+    table.ensurePageCount((int) (vertexCount / LOAD_AFTER_REHASH / WORDS_PER_PAGE) + 1);
+    long[] pages = table.getPages();
+    for (int position = 0; position < oldPages.length * WORDS_PER_PAGE; position++) {
+      long entry = readEntry(oldPages, position);
+      if (entry != EMPTY && entry != TOMBSTONE) {
+        insertEntry(pages, entry);
+      }
+    }
+    usedEntryCount = vertexCount;
+    tablePages = pages;
+    if (oldPages.length > 0) {
+      retirer.accept(oldTable::freePages);
+    }
+  }
+
+  private static void insertEntry(long[] pages, long entry) {
+    int position = getHome(pages, getHash(entry));
+    while (readEntry(pages, position) != EMPTY) {
+      position = getNext(pages, position);
+    }
+    UnsafeApi.putLongRelease(null, PageTable.getWordAddress(pages, position), entry);
+  }
+
+  private static long readEntry(long[] pages, int position) {
+    return UnsafeApi.getLongVolatile(null, PageTable.getWordAddress(pages, position));
+  }
+
+  private static int getHome(long[] pages, int hash) {
+    return (int) ((Integer.toUnsignedLong(hash) * pages.length * WORDS_PER_PAGE) >>> Integer.SIZE);
+  }
+
+  private static int getNext(long[] pages, int position) {
+    return position + 1 == pages.length * WORDS_PER_PAGE ? 0 : position + 1;
+  }
+
+  private static long createEntry(int hash, int index) {
+    return ((long) hash << Integer.SIZE) | (index + 1L);
+  }
+
+  private static int getHash(long entry) {
+    return (int) (entry >>> Integer.SIZE);
+  }
+
+  private static int getIndex(long entry) {
+    return (int) entry - 1;
+  }
+}

@@ -1,0 +1,86 @@
+package io.raftgraph.index.record;
+
+import io.raftgraph.index.list.ListFormat;
+import io.raftgraph.index.list.TreeRelocator;
+import io.raftgraph.index.memory.ObjectArena;
+import io.raftgraph.protocol.wire.WireWriter;
+
+/**
+ * Moves the records and tree nodes of a part out of sparse chunks, in bounded steps between
+ * changes. A node that a change moves behind the sweep keeps its chunk until the next sweep.
+ */
+public final class Compactor {
+  private static final int NO_SWEEP = -1;
+
+  /** About as many as take the time of one record. */
+  private static final int EDGES_PER_WORK_UNIT = 16;
+
+  private final RecordTable records;
+  private final ObjectArena arena;
+  private final TreeRelocator relocator;
+  private final WireWriter section = new WireWriter();
+
+  // The position of the sweep.
+  private int vertexIndex = NO_SWEEP;
+  private int sectionIndex;
+  private int rank;
+
+  public Compactor(RecordTable records) {
+    this.records = records;
+    arena = records.getArena();
+    relocator = new TreeRelocator(arena, records::retireObject);
+  }
+
+  /** Examines about {@code workLimit} records, and returns whether a sweep is in progress. */
+  public boolean compactRecords(int workLimit) {
+    if (vertexIndex == NO_SWEEP) {
+      // Retired objects count as live, so their chunks would be judged wrongly.
+      if (!arena.needsCompaction() || records.getRetiredCount() > records.getIndexLimit() / 2) {
+        return false;
+      }
+      arena.beginEvacuation();
+      vertexIndex = 0;
+    }
+    for (long work = 0; work < workLimit; work++) {
+      if (vertexIndex == records.getIndexLimit()) {
+        vertexIndex = NO_SWEEP;
+        return false;
+      }
+      long record = records.getLatestRecord(vertexIndex);
+      if (sectionIndex < VertexRecords.getSectionCount(record)) {
+        work += relocateSection(record, workLimit);
+      } else {
+        if (VertexRecords.getSectionCount(record) > 0 && arena.isEvacuating(record)) {
+          records.relocateRecord(vertexIndex, arena.copyObject(record));
+        }
+        vertexIndex++;
+        sectionIndex = 0;
+        rank = 0;
+      }
+    }
+    return true;
+  }
+
+  /** Returns the units of work that it took. */
+  private int relocateSection(long record, int workLimit) {
+    int sectionId = VertexRecords.getSectionId(record, sectionIndex);
+    long list = VertexRecords.getSectionAddress(record, sectionIndex);
+    if (sectionId == VertexRecords.ROW_SECTION
+        || !ListFormat.isTree(list)
+        || rank >= ListFormat.getDegree(list)) {
+      sectionIndex++;
+      rank = 0;
+      return 0;
+    }
+    int edgeCount =
+        (int) Math.min(ListFormat.getDegree(list) - rank, (long) workLimit * EDGES_PER_WORK_UNIT);
+    long root = relocator.relocateNodes(list, rank, rank + edgeCount);
+    if (root != ListFormat.getRoot(list)) {
+      ListFormat.writeRelocatedTree(list, root, section.clear());
+      records.relocateRecord(
+          vertexIndex, VertexRecords.replaceSection(record, sectionId, section, arena));
+    }
+    rank += edgeCount;
+    return edgeCount / EDGES_PER_WORK_UNIT;
+  }
+}
