@@ -32,7 +32,9 @@ import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.shard.ShardSettings;
 import io.raftgraph.engine.stream.StreamSettings;
 import io.raftgraph.engine.stream.subscription.StreamService;
+import io.raftgraph.engine.upgrade.UpgradeService;
 import io.raftgraph.engine.verify.Verification;
+import io.raftgraph.engine.wire.FeatureRange;
 import io.raftgraph.engine.write.MemoryLimit;
 import io.raftgraph.engine.write.Writes;
 import io.raftgraph.protocol.v1.ClusterMap;
@@ -76,6 +78,7 @@ public final class Engine implements AutoCloseable {
 
   private Engine(
       NodeConfig config, Platform platform, MetadataImage image, @Nullable HardState founderState) {
+    config.featureRange().requireLevel("the cluster", FeatureRange.getLevel(image.clusterMap()));
     boolean isNewCluster = HardState.NEW_GROUP.equals(founderState);
     node = new Node(config, platform, image.clusterMap());
     node.startProbes(
@@ -116,6 +119,7 @@ public final class Engine implements AutoCloseable {
       schemas.install(loop, loopReplicas, mirrors);
       Verification.install(loop, loopReplicas, mirrors);
       MembershipService.install(loop, loopReplicas, controlPlane, getCapacity.apply(loop));
+      UpgradeService.install(loop, loopReplicas, controlPlane.getStatusService(loop));
     }
     RecoveryService.install(node, replicas, controlPlane, clock);
     streamsByLoop =
@@ -127,10 +131,15 @@ public final class Engine implements AutoCloseable {
   /**
    * Returns the cluster map in the data directory; empty if the node has not joined a cluster or
    * lost its disk. Blocks.
+   *
+   * @throws RaftGraphException if this release does not support the directory's feature level
    */
   public static Optional<ClusterMap> loadClusterMap(NodeConfig config, Platform platform) {
-    return MetadataImage.load(platform.getFileSystem(), config.nodeId())
-        .map(MetadataImage::clusterMap);
+    Optional<ClusterMap> map =
+        MetadataImage.load(platform.getFileSystem(), config.nodeId())
+            .map(MetadataImage::clusterMap);
+    UpgradeService.checkDataDirectory(platform.getFileSystem(), map, config.featureRange());
+    return map;
   }
 
   /**
@@ -216,6 +225,7 @@ public final class Engine implements AutoCloseable {
   }
 
   private static MetadataImage storeMap(NodeConfig config, Platform platform, ClusterMap map) {
+    config.featureRange().requireLevel("the cluster", FeatureRange.getLevel(map));
     MetadataImage image = MetadataImage.of(map);
     image.store(platform.getFileSystem(), config.nodeId());
     return image;

@@ -93,6 +93,7 @@ final class EngineStarter {
         DescribeNodeResponse.newBuilder()
             .setNode(config.createNodeInfo())
             .setClusterName(config.getClusterName())
+            .setMaxFeatureLevel(nodeConfig.featureRange().max())
             .build();
     endpoints.register(
         DescribeNodeRequest.class,

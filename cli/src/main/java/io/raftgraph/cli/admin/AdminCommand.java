@@ -4,6 +4,7 @@ import io.raftgraph.cli.cluster.ArchiveClassesCommand;
 import io.raftgraph.cli.maintenance.TtlCommand;
 import io.raftgraph.cli.membership.AddNodeCommand;
 import io.raftgraph.cli.membership.DrainCommand;
+import io.raftgraph.cli.membership.FinalizeCommand;
 import io.raftgraph.cli.membership.RebalanceCommand;
 import io.raftgraph.cli.membership.RemoveNodeCommand;
 import io.raftgraph.cli.membership.ReplaceNodeCommand;
@@ -28,6 +29,7 @@ import picocli.CommandLine.Command;
       RebalanceCommand.class,
       TransferLeaderCommand.class,
       SafeToStopCommand.class,
+      FinalizeCommand.class,
       RetentionCommand.class,
       ForceLeaderCommand.class,
       CertificatesCommand.class,

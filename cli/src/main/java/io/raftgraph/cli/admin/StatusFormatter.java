@@ -25,12 +25,13 @@ final class StatusFormatter {
               .formatted(problem.getSeverity(), problem.getDescription(), problem.getRemedy()));
     }
     text.append(
-        "%n%d of %d nodes are reachable. %d of %d shards have a leader.%n%n"
+        "%n%d of %d nodes are reachable. %d of %d shards have a leader. The feature level is %d.%n%n"
             .formatted(
                 status.getNodesList().stream().filter(NodeStatus::getReachable).count(),
-                    status.getNodesCount(),
+                status.getNodesCount(),
                 status.getShardsList().stream().filter(shard -> shard.getLeader() != 0).count(),
-                    status.getShardsCount()));
+                status.getShardsCount(),
+                status.getFeatureLevel()));
     text.append(
         NODE_ROW.formatted(
             "NODE", "RACK", "ADDRESS", "STATE", "REPLICAS", "LEADERS", "LAG ENTRIES"));

@@ -68,6 +68,11 @@ public final class ClusterInitializer {
                         .build()));
     ClusterMap map =
         placement.toBuilder()
+            .setFeatureLevel(
+                nodes.stream()
+                    .mapToInt(DescribeNodeResponse::getMaxFeatureLevel)
+                    .min()
+                    .orElseThrow())
             .addAllInitNonces(preparations.stream().map(PrepareInitResponse::getNonce).toList())
             .build();
     Function<String, InitResponse> sendInit =

@@ -32,7 +32,7 @@ public final class LocalCluster {
 
   private final Path directory;
   private final ClientCredentials credentials;
-  private final NodeProgram program;
+  private volatile NodeProgram program;
   private volatile ClusterFile file;
 
   private LocalCluster(
@@ -249,6 +249,11 @@ public final class LocalCluster {
     launchNodes(List.of(id));
     awaitNode(id, "listen", ClusterReadiness::isListening);
     return getNode(id);
+  }
+
+  /** Changes what the nodes run from their next start on. */
+  public void setProgram(NodeProgram program) {
+    this.program = program;
   }
 
   /** Changes settings of a node from its next start on. */

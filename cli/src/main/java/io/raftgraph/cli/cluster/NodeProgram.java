@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record NodeProgram(
     @Nullable Path home, boolean dropsPrivileges, List<String> extraClassPath) {
-  static final NodeProgram DEFAULT = new NodeProgram(null, false, List.of());
+  public static final NodeProgram DEFAULT = new NodeProgram(null, false, List.of());
 
   /** Returns the command that starts a JVM with the program's default options. */
   List<String> createJavaCommand() throws IOException {

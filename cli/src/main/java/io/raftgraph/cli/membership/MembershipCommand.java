@@ -39,7 +39,8 @@ abstract class MembershipCommand implements Runnable {
   @Option(
       names = "--wait",
       paramLabel = "DURATION",
-      description = "How long to wait for the moves, which go on afterwards. Default: 1h.")
+      description =
+          "How long to wait for the effect of the change, which continues afterwards. Default: 1h.")
   Duration waitTimeout = Duration.ofHours(1);
 
   /** Makes the change and returns a sentence that reports it. */
@@ -62,17 +63,24 @@ abstract class MembershipCommand implements Runnable {
     DescribeNodeResponse candidate =
         ClusterInitializer.describeNode(connection.createBuilder(), address.toString());
     DescribeNodeResponse member;
+    int featureLevel;
     try (RaftGraphClient client = connection.connect()) {
       member =
           client.call(
               NodeServiceGrpc.getDescribeNodeMethod().toBuilder().setSafe(true).build(),
               DescribeNodeRequest.getDefaultInstance());
+      featureLevel = fetchMap(client).getFeatureLevel();
     }
     if (candidate.getClusterId() != 0 && candidate.getClusterId() != member.getClusterId()) {
       throw new CommandException(
           "the node at "
               + address
               + " belongs to another cluster; a new node needs an empty data directory");
+    }
+    if (candidate.getMaxFeatureLevel() < featureLevel) {
+      throw new CommandException(
+          "the node at %s supports feature levels up to %d, but this cluster has level %d; upgrade the node first"
+              .formatted(address, candidate.getMaxFeatureLevel(), featureLevel));
     }
     if (!candidate.getClusterName().equals(member.getClusterName())) {
       throw new CommandException(

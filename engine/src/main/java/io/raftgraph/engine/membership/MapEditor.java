@@ -33,11 +33,13 @@ final class MapEditor {
   private final SortedSet<Integer> removedNodes;
   private boolean isRebalancing;
   private List<Integer> awaitedNodes;
+  private int featureLevel;
 
   MapEditor(ClusterMap original) {
     this.original = original;
     this.isRebalancing = original.getRebalancing();
     this.awaitedNodes = original.getAwaitedNodesList();
+    this.featureLevel = original.getFeatureLevel();
     this.removedNodes = new TreeSet<>(original.getRemovedNodesList());
     original.getNodesList().forEach(this::putNode);
     placements = new ArrayList<>(original.getShardsList());
@@ -164,6 +166,17 @@ final class MapEditor {
                     && (sharesRack || !otherRacks.contains(node.getRack())));
   }
 
+  /** Throws CONDITION_FAILED unless every node of the map is in {@code promisedNodes}. */
+  void raiseFeatureLevel(int level, List<Integer> promisedNodes) {
+    List<Integer> missingNodes =
+        nodesById.keySet().stream().filter(id -> !promisedNodes.contains(id)).toList();
+    if (level > featureLevel && !missingNodes.isEmpty()) {
+      throw new RaftGraphException(
+          ErrorCode.CONDITION_FAILED, "the nodes " + missingNodes + " were added meanwhile");
+    }
+    featureLevel = Math.max(featureLevel, level);
+  }
+
   boolean isRebalancing() {
     return isRebalancing;
   }
@@ -192,6 +205,7 @@ final class MapEditor {
             .clearShards()
             .addAllShards(placements.subList(0, getShardCount()))
             .setMetadataGroup(placements.getLast())
+            .setFeatureLevel(featureLevel)
             .setRebalancing(isRebalancing)
             .clearAwaitedNodes()
             .addAllAwaitedNodes(awaitedNodes)

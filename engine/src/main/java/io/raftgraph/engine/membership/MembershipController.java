@@ -12,6 +12,7 @@ import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.shard.Waiter;
 import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.engine.wire.SystemKeys;
+import io.raftgraph.engine.wire.proto.RaiseLevelRequest;
 import io.raftgraph.graph.state.Evaluator;
 import io.raftgraph.graph.state.SystemValue;
 import io.raftgraph.protocol.RaftGraphException;
@@ -49,6 +50,7 @@ final class MembershipController {
 
   void start(Replicas replicas) {
     replicas.registerCallHandler(MessageType.CHANGE_MEMBERSHIP, this::onChange);
+    replicas.registerCallHandler(MessageType.RAISE_FEATURE_LEVEL, this::onRaiseLevel);
     loop.getMessenger()
         .register(
             MessageType.MOVE_COMPLETED,
@@ -83,6 +85,24 @@ final class MembershipController {
                     .setSystemValue(SystemKeys.LAST_MEMBERSHIP_CHANGE, new byte[0]);
                 replica.awaitCommit(
                     Waiter.of(() -> caller.reply().writeMessage(map), caller::redirectAmbiguous));
+              } catch (RaftGraphException e) {
+                caller.fail(e.getDetail());
+              }
+            },
+            caller::redirect));
+  }
+
+  private void onRaiseLevel(Replica replica, Caller caller, WireReader body) {
+    RaiseLevelRequest request = body.readMessage(RaiseLevelRequest.parser());
+    replica.awaitWritable(
+        Waiter.of(
+            () -> {
+              try {
+                editMap(
+                    replica,
+                    map ->
+                        map.raiseFeatureLevel(request.getLevel(), request.getPromisedNodesList()));
+                replica.awaitCommit(Waiter.of(caller::reply, caller::redirectAmbiguous));
               } catch (RaftGraphException e) {
                 caller.fail(e.getDetail());
               }

@@ -12,6 +12,7 @@ import io.raftgraph.protocol.v1.StatusResponse;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
@@ -115,8 +116,30 @@ final class Problems {
         "a replica is moving to another node",
         "Wait. A move resumes by itself after a failure.");
     problems.addAll(findRackProblems(topology));
+    findUpgradeProblem(status).ifPresent(problems::add);
     problems.addAll(ClockProblems.findProblems(status));
     return problems;
+  }
+
+  private static Optional<Problem> findUpgradeProblem(StatusResponse status) {
+    List<Integer> upgradedNodes =
+        status.getNodesList().stream()
+            .filter(node -> node.getMaxFeatureLevel() > status.getFeatureLevel())
+            .map(NodeStatus::getId)
+            .toList();
+    if (upgradedNodes.isEmpty()) {
+      return Optional.empty();
+    }
+    boolean isComplete = upgradedNodes.size() == status.getNodesCount();
+    return Optional.of(
+        createProblem(
+            Problem.Severity.WARNING,
+            "An upgrade is not finalized: the cluster has feature level %d, and %s support a higher one."
+                .formatted(
+                    status.getFeatureLevel(),
+                    isComplete ? "all nodes" : "the nodes " + upgradedNodes),
+            (isComplete ? "Run" : "Upgrade the other nodes, and run")
+                + " `raftgraph admin finalize` once you no longer need a rollback."));
   }
 
   private static boolean isBeingRebuilt(ShardStatus shard) {

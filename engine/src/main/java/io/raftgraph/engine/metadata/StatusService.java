@@ -134,7 +134,8 @@ public final class StatusService {
       Collection<NodeStatus> nodes, List<ReplicaStatus> replicas) {
     Map<Integer, List<ReplicaStatus>> replicasByShard =
         replicas.stream().collect(Collectors.groupingBy(ReplicaStatus::getShard));
-    StatusResponse.Builder status = StatusResponse.newBuilder().addAllNodes(nodes);
+    StatusResponse.Builder status =
+        StatusResponse.newBuilder().addAllNodes(nodes).setFeatureLevel(topology.getFeatureLevel());
     for (int shard = 0; shard <= topology.getMetadataShard(); shard++) {
       ShardStatus shardStatus =
           assembleShardStatus(shard, replicasByShard.getOrDefault(shard, List.of()));
@@ -204,6 +205,8 @@ public final class StatusService {
         .ifPresent(status::setTraversalIndex);
     return status
         .setReachable(true)
+        .setFeatureLevel(topology.getFeatureLevel())
+        .setMaxFeatureLevel(loop.getNode().getConfig().featureRange().max())
         .setClockErrorMs(clock.getWallClockErrorMs())
         .putAllCounters(counters)
         .addAllColdPeers(selectNodes(loop.getNode().getPeerHealth()::isTooCold))
@@ -237,6 +240,7 @@ public final class StatusService {
                 needsBackfill.test(replica) || !replica.getLog().getCorruptRanges().isEmpty())
             .setRebuilding(replica.getRaft().isRebuilding())
             .setLagging(!replica.isLeader() && !replica.isCaughtUp(MAX_LAG_MS))
+            .setFeatureLevel(replica.getState().getFeatureLevel())
             .setSnapshotIndex(replica.getAppliedState().getSnapshotId().index());
     Optional.ofNullable(replica.getRepairProgress()).ifPresent(status::setRepair);
     return status.build();

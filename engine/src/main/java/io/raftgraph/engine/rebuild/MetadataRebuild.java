@@ -16,7 +16,15 @@ import java.util.function.Predicate;
 final class MetadataRebuild {
   /** The values that describe a group's own log, which another log must not get. */
   private static final List<String> LOG_KEY_PREFIXES =
-      List.of("checkpoint", "placement", "retention/", "dictionary/", "verify/", "write/", "pin/");
+      List.of(
+          "checkpoint",
+          SystemKeys.FEATURE_LEVEL,
+          "placement",
+          "retention/",
+          "dictionary/",
+          "verify/",
+          "write/",
+          "pin/");
 
   private MetadataRebuild() {}
 

@@ -8,6 +8,7 @@ import io.raftgraph.protocol.v1.CreateCredentialRequest;
 import io.raftgraph.protocol.v1.DeleteGroupRequest;
 import io.raftgraph.protocol.v1.EdgeTtl;
 import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.v1.FinalizeUpgradeRequest;
 import io.raftgraph.protocol.v1.ForceLeaderRequest;
 import io.raftgraph.protocol.v1.LeaveGroupRequest;
 import io.raftgraph.protocol.v1.MembershipChange;
@@ -51,6 +52,7 @@ public final class Endpoints {
           CreateCredentialRequest.class,
           DeleteGroupRequest.class,
           EdgeTtl.class,
+          FinalizeUpgradeRequest.class,
           ForceLeaderRequest.class,
           LeaveGroupRequest.class,
           MembershipChange.class,

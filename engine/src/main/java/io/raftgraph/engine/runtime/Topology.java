@@ -1,5 +1,6 @@
 package io.raftgraph.engine.runtime;
 
+import io.raftgraph.engine.wire.FeatureRange;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.protocol.v1.ErrorCode;
@@ -103,6 +104,11 @@ public final class Topology {
 
   public ClusterMap getClusterMap() {
     return clusterMap;
+  }
+
+  /** Returns the cluster's feature level, which limits the messages that this loop may send. */
+  public int getFeatureLevel() {
+    return FeatureRange.getLevel(clusterMap);
   }
 
   /** Returns the id of the recovery plan that this loop runs, or 0. */

@@ -87,15 +87,7 @@ public final class Replicas implements Topology.Listener {
     this.deletion = new ReplicaDeletion(loop, storage, this::requestWalFlush);
     this.replicasByShard = new Replica[topology.getMetadataShard() + 1];
     loop.getMessenger()
-        .register(
-            MessageType.RAFT_MESSAGE,
-            (_, _, shard, body) -> {
-              Replica replica = get(shard);
-              if (replica != null) {
-                int sizeBytes = body.remaining();
-                inbox.receiveMessage(replica, codec.decode(body), sizeBytes);
-              }
-            });
+        .register(MessageType.RAFT_MESSAGE, (_, _, shard, body) -> onRaftMessage(shard, body));
   }
 
   public @Nullable Replica get(int shard) {
@@ -228,6 +220,14 @@ public final class Replicas implements Topology.Listener {
     storage.getShardIds().forEach(shard -> storage.getShard(shard).markNotCurrent());
     openReplicas.forEach(replica -> replica.getRaft().restartRecovery());
     storage.flush();
+  }
+
+  private void onRaftMessage(int shard, WireReader body) {
+    Replica replica = get(shard);
+    if (replica != null) {
+      int sizeBytes = body.remaining();
+      inbox.receiveMessage(replica, codec.decode(body), sizeBytes);
+    }
   }
 
   void sendRaftMessage(Replica sender, int nodeId, Envelope envelope) {

@@ -152,6 +152,11 @@ public enum MessageType {
 
   // Feature levels: 140-149
 
+  /** Request: a {@code LevelPromise}. The empty reply follows when it is durable. */
+  PROMISE_FEATURE_LEVEL(140, 1),
+  /** Request: a {@code RaiseLevelRequest}. */
+  RAISE_FEATURE_LEVEL(141, 1),
+
   // Recovery and rebuilds: 150-169
 
   /** The only message that is handled although its sender runs another recovery plan. */

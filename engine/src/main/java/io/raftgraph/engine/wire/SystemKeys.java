@@ -27,6 +27,10 @@ public final class SystemKeys {
 
   // Of every group
 
+  /** The group's feature level, which is logged together with a {@link #CHECKPOINT_MARKER}. */
+  public static final String FEATURE_LEVEL =
+      define(ShardState.FEATURE_LEVEL_KEY, 1, "GroupLevels", "varint");
+
   /**
    * Applying a change of this system value starts a checkpoint. It holds the log's offset when the
    * leader requested it.

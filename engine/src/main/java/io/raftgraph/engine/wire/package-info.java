@@ -1,4 +1,7 @@
-/** The catalogue of what nodes exchange and replicate: peer messages and system keys. */
+/**
+ * The catalogue of what nodes exchange and replicate: peer messages, system keys and feature
+ * levels.
+ */
 @NullMarked
 package io.raftgraph.engine.wire;
 

@@ -33,6 +33,12 @@ public final class ShardState implements AutoCloseable {
    */
   public static final String RETIRED_PROPERTY_IDS_KEY = "dictionary/retired";
 
+  /** The system value that holds {@link #getFeatureLevel} as a varint. */
+  public static final String FEATURE_LEVEL_KEY = "feature-level";
+
+  /** The level of a shard that has logged none. */
+  public static final int FIRST_FEATURE_LEVEL = 1;
+
   /** Covers both sections of {@link FrozenState}. */
   private static final int FORMAT_VERSION = 1;
 
@@ -57,6 +63,7 @@ public final class ShardState implements AutoCloseable {
   private @Nullable Evaluator evaluator;
   private @Nullable OutboxListener outboxListener;
   private List<MirrorLinks.OutboxHead> snapshotOutboxHeads = List.of();
+  private int featureLevel = FIRST_FEATURE_LEVEL;
   private long nextSequence = 1;
   private long loggedTimeMs;
   private long compressionSavingBytes;
@@ -83,6 +90,7 @@ public final class ShardState implements AutoCloseable {
     loggedTimeMs = input.readLong();
     outcomesExpiredThroughMs = input.readLong();
     systemValues.load(input);
+    featureLevel = decodeFeatureLevel(systemValues.get(FEATURE_LEVEL_KEY));
     while (input.hasRemaining()) {
       getLink(input.readVarint32()).load(input);
     }
@@ -195,6 +203,19 @@ public final class ShardState implements AutoCloseable {
   /** Returns the applied graph, for reading only. */
   public GraphStore getGraph() {
     return graph;
+  }
+
+  /**
+   * Returns the last applied feature level. It selects the format of each later entry and of a
+   * snapshot of this state, so these depend only on the log, and not on a replica's release.
+   */
+  public int getFeatureLevel() {
+    return featureLevel;
+  }
+
+  /** Decodes the value of {@link #FEATURE_LEVEL_KEY}. */
+  public static int decodeFeatureLevel(@Nullable SystemValue value) {
+    return value == null ? FIRST_FEATURE_LEVEL : new WireReader(value.bytes()).readVarint32();
   }
 
   public long getNextSequence() {
@@ -411,6 +432,8 @@ public final class ShardState implements AutoCloseable {
         SystemValue value = update.value();
         if (value != null && update.key().equals(RETIRED_PROPERTY_IDS_KEY)) {
           pendingRetiredIds = BitSet.valueOf(value.bytes());
+        } else if (update.key().equals(FEATURE_LEVEL_KEY)) {
+          featureLevel = decodeFeatureLevel(value);
         }
         if (evaluator != null) {
           evaluator.onSystemValueApplied(update);

@@ -35,8 +35,8 @@ public final class NodeDirectories implements Closeable {
   private static final String FORMAT_KEY = "format.version";
 
   /**
-   * The formats that this release opens; it records the last. A release adds one if it writes
-   * anything that its predecessor cannot read. Releases up to 0.3.0 open only format 1.
+   * The formats that this release opens; it records the last, which keeps releases up to 0.3.0 out.
+   * Feature levels tell later releases apart, so no version is added.
    */
   private static final List<String> FORMAT_VERSIONS = List.of("1", "2");
 

@@ -1,8 +1,10 @@
 package io.raftgraph.server.peer;
 
+import io.raftgraph.engine.wire.FeatureRange;
 import io.raftgraph.protocol.wire.MalformedDataException;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
+import java.util.Optional;
 
 /**
  * The first frame of a connection between nodes, sent by the dialing side.
@@ -10,6 +12,8 @@ import io.raftgraph.protocol.wire.WireWriter;
  * @param clusterId for {@link Purpose#DISCOVERY}, the sender's process id in {@link
  *     DiscoveryHistory}
  * @param senderAddress lets a receiver whose cluster map lacks the sender dial it too
+ * @param featureRange the levels that the sender's release supports
+ * @param featureLevel the level in the sender's cluster map, or 0 without one
  */
 public record PeerHello(
     Purpose purpose,
@@ -18,14 +22,16 @@ public record PeerHello(
     int senderNode,
     int receiverNode,
     int loopIndex,
-    String senderAddress) {
+    String senderAddress,
+    FeatureRange featureRange,
+    int featureLevel) {
   private static final int MAGIC = 0x50_47_46_52;
 
   /**
-   * Must rise whenever a node can send a message, log entry or snapshot that older nodes cannot
-   * read.
+   * Separates the releases with feature levels from those up to 0.3.0, and never rises again. A
+   * later release may only append fields to the hello, which this one ignores.
    */
-  private static final int PROTOCOL_VERSION = 8;
+  private static final int PROTOCOL_VERSION = 9;
 
   /** What a connection carries. The ordinals are part of the protocol. */
   public enum Purpose {
@@ -37,7 +43,33 @@ public record PeerHello(
     DISCOVERY
   }
 
-  byte[] encode() {
+  PeerHello withFeatureLevel(int level) {
+    return new PeerHello(
+        purpose,
+        clusterName,
+        clusterId,
+        senderNode,
+        receiverNode,
+        loopIndex,
+        senderAddress,
+        featureRange,
+        level);
+  }
+
+  /**
+   * Returns why the sender cannot work with a node of {@code ownRange} whose map has {@code
+   * ownLevel}. The higher level of the two maps counts, because the other map is outdated.
+   */
+  Optional<String> findLevelConflict(FeatureRange ownRange, int ownLevel) {
+    int level = Math.max(featureLevel, ownLevel);
+    return featureRange.contains(level) && ownRange.contains(level)
+        ? Optional.empty()
+        : Optional.of(
+            "the cluster has feature level %d; the release of node %d supports %s, and that of this node %s"
+                .formatted(level, senderNode, featureRange, ownRange));
+  }
+
+  public byte[] encode() {
     return new WireWriter()
         .writeInt(MAGIC)
         .writeVarint(PROTOCOL_VERSION)
@@ -48,6 +80,9 @@ public record PeerHello(
         .writeVarint(receiverNode)
         .writeByte(loopIndex)
         .writeString(senderAddress)
+        .writeVarint(featureRange.min())
+        .writeVarint(featureRange.max())
+        .writeVarint(featureLevel)
         .toByteArray();
   }
 
@@ -59,7 +94,11 @@ public record PeerHello(
     int version = input.readVarint32();
     if (version != PROTOCOL_VERSION) {
       throw new MalformedDataException(
-          "peer protocol version is " + version + ", expected " + PROTOCOL_VERSION);
+          "peer protocol version is "
+              + version
+              + ", expected "
+              + PROTOCOL_VERSION
+              + "; an upgrade from release 0.3.0 or earlier must stop all nodes");
     }
     int purpose = input.readByte();
     if (purpose >= Purpose.values().length) {
@@ -72,6 +111,8 @@ public record PeerHello(
         input.readVarint32(),
         input.readVarint32(),
         input.readByte(),
-        input.readString());
+        input.readString(),
+        new FeatureRange(input.readVarint32(), input.readVarint32()),
+        input.readVarint32());
   }
 }

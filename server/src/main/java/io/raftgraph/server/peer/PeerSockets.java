@@ -9,6 +9,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
 import io.netty.channel.WriteBufferWaterMark;
 import io.raftgraph.engine.runtime.Topology;
+import io.raftgraph.engine.wire.FeatureRange;
 import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
@@ -50,6 +51,7 @@ public final class PeerSockets {
   private final LongAdder droppedFrames = new LongAdder();
   private final @Nullable TlsContexts tls;
   private final WriteBufferWaterMark sendBufferLimit;
+  private volatile int featureLevel;
 
   /** Creates sockets that exchange no admin tokens with seeds or empty nodes. */
   public PeerSockets(ServerConfig config, @Nullable TlsContexts tls) {
@@ -140,6 +142,11 @@ public final class PeerSockets {
     return droppedFrames;
   }
 
+  /** Sets the level that each later hello names. */
+  void setFeatureLevel(int featureLevel) {
+    this.featureLevel = featureLevel;
+  }
+
   int getSendBufferBytes() {
     return sendBufferLimit.high();
   }
@@ -157,7 +164,9 @@ public final class PeerSockets {
         config.getNodeId(),
         receiverNode,
         loopIndex,
-        ServerSettings.PEER.getAdvertisedAddress(config.settings()).toString());
+        ServerSettings.PEER.getAdvertisedAddress(config.settings()).toString(),
+        FeatureRange.SUPPORTED,
+        featureLevel);
   }
 
   /**
@@ -183,7 +192,7 @@ public final class PeerSockets {
                                 context.newHandler(
                                     channel.alloc(), address.host(), address.port())));
           }
-          channel.pipeline().addLast(createHelloSender(hello));
+          channel.pipeline().addLast(createHelloSender(hello.withFeatureLevel(featureLevel)));
           configureChannel(channel, onReply);
         };
     CompletableFuture<@Nullable Void> ended = new CompletableFuture<>();

@@ -1,12 +1,14 @@
 package io.raftgraph.server.peer;
 
 import io.netty.channel.Channel;
+import io.raftgraph.engine.wire.FeatureRange;
 import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.protocol.v1.NodeInfo;
 import io.raftgraph.server.config.HostPort;
 import io.raftgraph.server.loop.ServerLoops;
 import io.raftgraph.server.security.CertificateHosts;
 import java.util.HashSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -57,6 +59,7 @@ public final class PeerTransport {
     this.listener = listener;
     this.nodeId = sockets.getConfig().getNodeId();
     this.clusterMap = clusterMap;
+    sockets.setFeatureLevel(FeatureRange.getLevel(clusterMap));
   }
 
   /** Starts to listen and to dial. The connections close with the loops. */
@@ -71,6 +74,7 @@ public final class PeerTransport {
   public synchronized void updateMap(ClusterMap newMap) {
     Set<NodeInfo> previousNodes = Set.copyOf(clusterMap.getNodesList());
     clusterMap = newMap;
+    sockets.setFeatureLevel(FeatureRange.getLevel(newMap));
     Set<Integer> memberIds = new HashSet<>();
     for (NodeInfo node : newMap.getNodesList()) {
       memberIds.add(node.getId());
@@ -141,6 +145,8 @@ public final class PeerTransport {
   }
 
   private synchronized void acceptConnection(Channel channel, PeerHello hello) {
+    Optional<String> levelConflict =
+        hello.findLevelConflict(FeatureRange.SUPPORTED, FeatureRange.getLevel(clusterMap));
     if (!hello.clusterName().equals(sockets.getConfig().getClusterName())) {
       refuseConnection(channel, "it has a different cluster.name");
     } else if (hello.purpose() == PeerHello.Purpose.DISCOVERY && listener.isFenced()) {
@@ -162,6 +168,8 @@ public final class PeerTransport {
           channel,
           "its certificate does not name the host in %s, the peer address of node %d"
               .formatted(findPeerAddress(hello), hello.senderNode()));
+    } else if (levelConflict.isPresent()) {
+      refuseConnection(channel, levelConflict.get());
     } else {
       sockets.getDiscoveryHistory().recordConnection(hello.senderNode());
       connectPeer(hello.senderNode(), HostPort.parse(hello.senderAddress()))

@@ -10,6 +10,8 @@ import io.raftgraph.protocol.v1.ApplySchemaRequest;
 import io.raftgraph.protocol.v1.ApplySchemaResponse;
 import io.raftgraph.protocol.v1.EdgeTtl;
 import io.raftgraph.protocol.v1.ErrorDetail;
+import io.raftgraph.protocol.v1.FinalizeUpgradeRequest;
+import io.raftgraph.protocol.v1.FinalizeUpgradeResponse;
 import io.raftgraph.protocol.v1.FindPathsRequest;
 import io.raftgraph.protocol.v1.FindPathsResponse;
 import io.raftgraph.protocol.v1.ForceLeaderRequest;
@@ -145,6 +147,7 @@ final class ClientConnection implements RequestContext {
           case VerifyEdgesRequest _ -> VerifyEdgesResponse.parser();
           case VerifyReplicasRequest _ -> VerifyReplicasResponse.parser();
           case JoinGroupRequest _ -> JoinGroupResponse.parser();
+          case FinalizeUpgradeRequest _ -> FinalizeUpgradeResponse.parser();
           case SafeToStopRequest _ -> SafeToStopResponse.parser();
           default -> Empty.parser();
         };

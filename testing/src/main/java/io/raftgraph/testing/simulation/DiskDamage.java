@@ -54,6 +54,7 @@ final class DiskDamage {
     }
     cluster.logEvent("replacing the disk of " + machine);
     damagedMachines.add(machine);
+    machine.hasLostData = true;
     cluster.cutPower(machine, scheduler.drawDelayNs(100 * Scheduler.MILLISECOND_NS));
     machine.disk.wipe();
     return true;
@@ -135,6 +136,7 @@ final class DiskDamage {
     }
     damagedMachines.clear();
     damagedMachines.add(machine);
+    machine.hasLostData = true;
     damageCount++;
     cluster.logCopies.recordDamage(machine);
     return true;

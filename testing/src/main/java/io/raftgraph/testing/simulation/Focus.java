@@ -5,8 +5,8 @@ import java.util.List;
 /** Selects the runs of each seed. */
 enum Focus {
   /**
-   * An ordinary run, and for every tenth seed a recovery, an idle, a minority, a barrier and a
-   * schema run.
+   * An ordinary run, and for every tenth seed a recovery, an idle, a minority, a barrier, a schema
+   * and an upgrade run.
    */
   MIXED,
   /** A run in which an operator gives up nodes with {@code force-leader}. */
@@ -23,6 +23,8 @@ enum Focus {
   BARRIERS,
   /** An ordinary run in which about half of the faults change the membership. */
   MEMBERSHIP,
+  /** An ordinary run in which nodes are upgraded and rolled back, and the upgrade is finalized. */
+  UPGRADES,
   /** A run in which the schema changes all the time, while some writes violate it. */
   SCHEMAS;
 
@@ -38,12 +40,14 @@ enum Focus {
           Simulation.runMinoritySeed(seed, coverage);
           Simulation.runBarrierSeed(seed, coverage);
           SchemaSimulation.runSeed(seed, coverage);
+          UpgradeSimulation.runSeed(seed, coverage);
         }
       }
       case TRAVERSALS -> Simulation.runSeed(seed, coverage, List.of(), 1);
       case MINORITY -> Simulation.runMinoritySeed(seed, coverage);
       case BARRIERS -> Simulation.runBarrierSeed(seed, coverage);
       case SCHEMAS -> SchemaSimulation.runSeed(seed, coverage);
+      case UPGRADES -> UpgradeSimulation.runSeed(seed, coverage);
       case IDLE -> Simulation.runIdleSeed(seed, coverage);
       case RECOVERY -> RecoverySimulation.runSeed(seed, coverage);
       case DISK_DAMAGE ->

@@ -1,6 +1,7 @@
 package io.raftgraph.testing.simulation;
 
 import io.raftgraph.engine.runtime.Settings;
+import io.raftgraph.engine.wire.FeatureRange;
 import io.raftgraph.storage.simulation.SimulatedFileSystem;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,9 @@ final class Machine {
 
   /** Replaces the cluster's settings from the node's next start on. */
   @Nullable Settings settings;
+
+  /** The levels of the release that the node runs from its next start on. */
+  FeatureRange featureRange = FeatureRange.SUPPORTED;
 
   long wallClockOffsetMs;
   long diskDelayNs;
@@ -44,6 +48,9 @@ final class Machine {
 
   /** Whether a file may hold damage that the node has not found yet. */
   boolean hasFlippedBit;
+
+  /** Whether {@link DiskDamage} has ever damaged or replaced the disk. */
+  boolean hasLostData;
 
   Machine(int nodeId, long diskDelayNs) {
     this.nodeId = nodeId;

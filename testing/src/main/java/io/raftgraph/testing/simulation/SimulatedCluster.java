@@ -6,6 +6,7 @@ import io.raftgraph.engine.metadata.Placement;
 import io.raftgraph.engine.runtime.NodeConfig;
 import io.raftgraph.engine.runtime.Settings;
 import io.raftgraph.engine.runtime.Topology;
+import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.protocol.v1.NodeInfo;
 import io.raftgraph.storage.file.StorageFullException;
@@ -17,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -41,6 +43,12 @@ final class SimulatedCluster implements AutoCloseable {
 
   /** The unexpected exceptions that the processes survived which have ended since. */
   long internalErrorCount;
+
+  /** Learns of each node whose release has refused a feature level, at its start or later. */
+  BiConsumer<Machine, RaftGraphException> levelRefusalListener =
+      (machine, error) -> {
+        throw new AssertionError(machine + " refused to run: " + error, error);
+      };
 
   private final List<Machine> machines = new ArrayList<>();
   private final boolean logsEvents = LOG.isInfoEnabled();
@@ -120,6 +128,12 @@ final class SimulatedCluster implements AutoCloseable {
 
   /** Fails the run unless an injected fault explains {@code cause}. */
   void onHalted(Machine machine, Throwable cause) {
+    if (cause instanceof RaftGraphException error
+        && error.getDetail().getMessage().contains("feature level")) {
+      crashNode(machine, 0);
+      levelRefusalListener.accept(machine, error);
+      return;
+    }
     List<Throwable> causes = Throwables.getCausalChain(cause);
     boolean interrupted = causes.getLast() instanceof SimulatedCrashError;
     boolean ioFailed = machine.expectsIoFailure && causes.getLast() instanceof IOException;
@@ -183,7 +197,14 @@ final class SimulatedCluster implements AutoCloseable {
     SimulatedProcess process = new SimulatedProcess(this, machine);
     NodeConfig config = process.createConfig();
     SimulatedProcess seed = scheduler.drawElement(machines).process;
-    if (Engine.loadClusterMap(config, process).isPresent()) {
+    boolean hasStoredMap;
+    try {
+      hasStoredMap = Engine.loadClusterMap(config, process).isPresent();
+    } catch (RaftGraphException e) {
+      levelRefusalListener.accept(machine, e);
+      return;
+    }
+    if (hasStoredMap) {
       startProcess(process, () -> Engine.open(config, process));
     } else if (seed != null && !seed.getEngine().getNode().isFenced()) {
       ClusterMap map = seed.getTopology().getClusterMap();

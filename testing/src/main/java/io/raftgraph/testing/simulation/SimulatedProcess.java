@@ -84,7 +84,8 @@ final class SimulatedProcess implements Platform {
     return new NodeConfig(
         machine.nodeId,
         wakeTimesNs.length,
-        Objects.requireNonNullElse(machine.settings, cluster.settings));
+        Objects.requireNonNullElse(machine.settings, cluster.settings),
+        machine.featureRange);
   }
 
   void startEngine(Supplier<Engine> factory) {

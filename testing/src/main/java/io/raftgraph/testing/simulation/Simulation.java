@@ -107,7 +107,7 @@ final class Simulation implements AutoCloseable {
     }
   }
 
-  private void diversifyLoad(double evolvingProbability) {
+  void diversifyLoad(double evolvingProbability) {
     Scheduler scheduler = cluster.scheduler;
     if (scheduler.drawChance(evolvingProbability)) {
       clients.workload.addEvolvingRequests(
