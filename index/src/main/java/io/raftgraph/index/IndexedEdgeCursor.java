@@ -36,6 +36,9 @@ public final class IndexedEdgeCursor extends IndexedElement {
 
   private int endRank;
 
+  /** Whether {@link #moveTo}, and not {@link #open}, has opened {@link #list}. */
+  private boolean isOpenAtLeaf;
+
   public IndexedEdgeCursor(IndexReader reader) {
     this.reader = reader;
   }
@@ -59,6 +62,7 @@ public final class IndexedEdgeCursor extends IndexedElement {
         VertexRecords.getColumnCount(edgeLabel));
     label = edgeLabel;
     readNumber = reader.getReadNumber();
+    isOpenAtLeaf = false;
     fromMs = windowFromMs;
     nextRank = toMs == Long.MAX_VALUE ? 0 : list.countEdgesFrom(toMs);
     endRank = list.getDegree();
@@ -111,6 +115,27 @@ public final class IndexedEdgeCursor extends IndexedElement {
     }
     nextRank++;
     return true;
+  }
+
+  /** Returns what {@link #moveTo} needs to find the current edge again in the same read. */
+  public long getPosition() {
+    return list.getPosition();
+  }
+
+  /**
+   * Moves to an edge with {@code edgeLabel} whose {@link #getPosition} any cursor has returned in
+   * this read. No edge follows it.
+   */
+  public void moveTo(IndexedLabel edgeLabel, long position) {
+    if (!isOpenAtLeaf || readNumber != reader.getReadNumber() || !list.isInLeaf(position)) {
+      isOpenAtLeaf = true;
+      list.openLeafAt(position, VertexRecords.getColumnCount(edgeLabel));
+      label = edgeLabel;
+      readNumber = reader.getReadNumber();
+    }
+    list.moveToPosition(position);
+    timestampMs = list.getTimestampMs();
+    endRank = 0;
   }
 
   public long timestampMs() {

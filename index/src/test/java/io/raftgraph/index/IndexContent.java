@@ -1,6 +1,7 @@
 package io.raftgraph.index;
 
 import static io.raftgraph.index.IndexReader.NO_VERTEX;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raftgraph.graph.schema.IndexLayout;
 import io.raftgraph.graph.schema.IndexedLabel;
@@ -44,6 +45,7 @@ final class IndexContent {
     List<Element> elements = new ArrayList<>();
     IndexedVertexCursor row = new IndexedVertexCursor(reader);
     IndexedEdgeCursor edges = new IndexedEdgeCursor(reader);
+    IndexedEdgeCursor positioned = new IndexedEdgeCursor(reader);
     for (int vertex = reader.findNextVertex(shard, NO_VERTEX);
         vertex != NO_VERTEX;
         vertex = reader.findNextVertex(shard, vertex)) {
@@ -57,6 +59,9 @@ final class IndexContent {
             edges.open(vertex, label, direction);
             while (edges.next()) {
               elements.add(readEdge(reader, edges, owner, label, direction));
+              positioned.moveTo(label, edges.getPosition());
+              assertThat(readEdge(reader, positioned, owner, label, direction))
+                  .isEqualTo(elements.getLast());
             }
           }
         }

@@ -36,6 +36,7 @@ final class LeafReader {
 
   private final long[] masks = new long[MAX_COLUMN_COUNT];
 
+  private long leafAddress;
   private int edgeCount;
   private int rowBytes;
   private long rows;
@@ -52,6 +53,7 @@ final class LeafReader {
   private long tailAddress;
 
   void wrap(long address, int columnCount) {
+    leafAddress = address;
     edgeCount = Byte.toUnsignedInt(UnsafeApi.getByte(address));
     int offset = Integer.BYTES;
     for (int column = TIMESTAMP; column < columnCount; column++) {
@@ -69,6 +71,10 @@ final class LeafReader {
     minTailLength = (int) readVarint();
     rows = position;
     tailIndex = Integer.MAX_VALUE;
+  }
+
+  long getAddress() {
+    return leafAddress;
   }
 
   int getEdgeCount() {

@@ -79,6 +79,29 @@ public final class ListCursor {
     index = rank - leafStart;
   }
 
+  /** Returns the address of the current edge's leaf and the edge's index in it. */
+  public long getPosition() {
+    return (leaf.getAddress() << Byte.SIZE) | index;
+  }
+
+  /** Returns whether {@code position} is in the leaf that this cursor has read last. */
+  public boolean isInLeaf(long position) {
+    return position >>> Byte.SIZE == leaf.getAddress();
+  }
+
+  /** Opens the leaf of {@code position} as if it were the whole list. */
+  public void openLeafAt(long position, int listColumnCount) {
+    open(0, listColumnCount);
+    leaf.wrap(position >>> Byte.SIZE, listColumnCount);
+    leafEnd = leaf.getEdgeCount();
+    degree = leafEnd;
+  }
+
+  /** Requires {@link #isInLeaf}. */
+  public void moveToPosition(long position) {
+    index = Byte.toUnsignedInt((byte) position);
+  }
+
   /** Returns the number of edges that are newer than {@code timestampMs}. Moves this cursor. */
   public int countNewerEdges(long timestampMs) {
     if (root != References.NULL) {
