@@ -2,6 +2,7 @@ package io.raftgraph.bench.check;
 
 import io.raftgraph.bench.workload.RiskCheck;
 import io.raftgraph.bench.workload.RiskQuery;
+import io.raftgraph.bench.workload.Variant;
 import io.raftgraph.bench.workload.Workload;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -65,7 +66,12 @@ public final class AnswerChecker {
         }
         answer.remainingSteps = stepBudget;
         RiskQuery query = check.getQuery(queryIndex);
-        if (matchAnswer(log, check, query)) {
+        if (answer.lags.getMaxLagMs() > Variant.MAX_LAG_MS) {
+          wrongCount.increment();
+          violations.addViolation(
+              "payment %d got an answer to %s with a lag above max_lag_ms"
+                  .formatted(log.getPayment(row), query));
+        } else if (matchAnswer(log, check, query)) {
           correctCount.increment();
         } else if (answer.isBudgetExhausted()) {
           undecidedCount.increment();
@@ -77,7 +83,10 @@ public final class AnswerChecker {
                   + " got a wrong answer to "
                   + query
                   + " of "
-                  + check);
+                  + check
+                  + (answer.lags.getMaxLagMs() == 0
+                      ? ""
+                      : ", with lags of up to " + answer.lags.getMaxLagMs() + " ms"));
         }
       }
     }

@@ -7,6 +7,7 @@ import io.raftgraph.bench.workload.VertexLabel;
 import io.raftgraph.protocol.v1.Aggregates;
 import io.raftgraph.protocol.v1.FindPathsResponse;
 import io.raftgraph.protocol.v1.GraphPath;
+import io.raftgraph.protocol.v1.ShardRead;
 import io.raftgraph.protocol.v1.TraverseResponse;
 import io.raftgraph.protocol.wire.WireReader;
 
@@ -134,7 +135,30 @@ public final class AnswerDecoder {
     switch (tag >>> 3) {
       case TraverseResponse.TRUNCATED_FIELD_NUMBER -> truncated = reader.readVarint() != 0;
       case TraverseResponse.EDGES_EXAMINED_FIELD_NUMBER -> edgesExamined = reader.readVarint();
+      case TraverseResponse.ANSWERED_BY_INDEX_FIELD_NUMBER ->
+          digest.isFromIndex = reader.readVarint() != 0;
+      case TraverseResponse.SHARDS_FIELD_NUMBER -> {
+        if (keys.getVariant().isRelaxed()) {
+          readShardLag();
+        } else {
+          reader.skipField(tag);
+        }
+      }
       default -> reader.skipField(tag);
     }
+  }
+
+  private void readShardLag() {
+    int shard = 0;
+    long lagMs = 0;
+    for (int end = elements.readMessageEnd(); reader.position() < end; ) {
+      int tag = reader.readVarint32();
+      switch (tag >>> 3) {
+        case ShardRead.SHARD_FIELD_NUMBER -> shard = reader.readVarint32();
+        case ShardRead.LAG_MS_FIELD_NUMBER -> lagMs = reader.readVarint();
+        default -> reader.skipField(tag);
+      }
+    }
+    digest.shardLags.addInt(ShardLags.encodeLag(shard, lagMs));
   }
 }

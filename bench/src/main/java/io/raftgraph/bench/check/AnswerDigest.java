@@ -20,7 +20,18 @@ public final class AnswerDigest {
   /** Each is an account's index times {@link RiskQuery#RISK_LEVEL_COUNT}, plus its risk. */
   final IntArrayList accounts = new IntArrayList();
 
+  /** The lag that a follower read reported for each shard; see {@link ShardLags#encodeLag}. */
+  final IntArrayList shardLags = new IntArrayList();
+
+  boolean isFromIndex;
+
+  public boolean isFromIndex() {
+    return isFromIndex;
+  }
+
   public AnswerDigest clear() {
+    shardLags.clear();
+    isFromIndex = false;
     accounts.clear();
     hash = 0;
     Arrays.fill(evidence, 0);

@@ -1,7 +1,9 @@
 package io.raftgraph.bench.check;
 
 import io.raftgraph.bench.workload.RiskCheck;
+import io.raftgraph.bench.workload.Variant;
 import java.util.function.IntUnaryOperator;
+import org.agrona.collections.IntArrayList;
 
 /**
  * The answers of one run's risk checks, in 100 bytes per check and about 3 per account that is
@@ -20,7 +22,16 @@ public final class AnswerLog {
   private final int[][] chunks;
   private final IntSetLog accountSets = new IntSetLog();
 
-  public AnswerLog(int rowCount, IntUnaryOperator paymentOfRow) {
+  /**
+   * By query and row: the address of the answer's lags in {@link #lagSets}, or the negated lag if
+   * all its shards have the same. No rows unless reads may lag.
+   */
+  private final long[][] lagAddresses;
+
+  private final IntSetLog lagSets = new IntSetLog();
+
+  public AnswerLog(int rowCount, IntUnaryOperator paymentOfRow, Variant variant) {
+    lagAddresses = new long[RiskCheck.QUERY_COUNT][variant.isRelaxed() ? rowCount : 0];
     this.rowCount = rowCount;
     this.paymentOfRow = paymentOfRow;
     chunks =
@@ -41,6 +52,19 @@ public final class AnswerLog {
       chunk[offset + 2] = (int) (address >>> Integer.SIZE);
       chunk[offset + 3] = (int) address;
     }
+    if (!digest.shardLags.isEmpty()) {
+      lagAddresses[queryIndex][row] = addLags(digest.shardLags);
+    }
+  }
+
+  private long addLags(IntArrayList entries) {
+    int firstLagMs = ShardLags.decodeLagMs(entries.getInt(0));
+    for (int i = 1; i < entries.size(); i++) {
+      if (ShardLags.decodeLagMs(entries.getInt(i)) != firstLagMs) {
+        return lagSets.addSet(entries.toIntArray());
+      }
+    }
+    return -firstLagMs;
   }
 
   /**
@@ -68,6 +92,12 @@ public final class AnswerLog {
     target.receiveTick = chunk[offset];
     target.digest.hash = chunk[offset + 1];
     System.arraycopy(chunk, offset + 2, target.digest.evidence, 0, AnswerDigest.EVIDENCE_LENGTH);
+    long lagAddress = lagAddresses[queryIndex].length == 0 ? 0 : lagAddresses[queryIndex][row];
+    if (lagAddress > 0) {
+      target.lags.setEntries(lagSets.readSet(lagAddress));
+    } else {
+      target.lags.setUniformLag((int) -lagAddress);
+    }
     return target.receiveTick != 0;
   }
 

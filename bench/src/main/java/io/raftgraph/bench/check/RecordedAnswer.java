@@ -6,6 +6,7 @@ import java.util.function.IntPredicate;
 /** One answer under examination, and the work that the search for its explanation may still do. */
 final class RecordedAnswer {
   final AnswerDigest digest = new AnswerDigest();
+  final ShardLags lags = new ShardLags();
   int sendTick;
   int receiveTick;
   int remainingSteps;
@@ -42,7 +43,7 @@ final class RecordedAnswer {
   /** Returns whether {@code predicate} accepts a version that this answer may have seen. */
   boolean findVersion(VersionedEdgeLists lists, int vertex, IntPredicate predicate) {
     int newestVersion = lists.getNewestVersion(vertex, receiveTick);
-    for (int version = lists.getOldestVersion(vertex, sendTick);
+    for (int version = lists.getOldestVersion(vertex, this);
         version <= newestVersion && consumeStep();
         version++) {
       if (predicate.test(version)) {

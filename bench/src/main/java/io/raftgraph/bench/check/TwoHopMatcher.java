@@ -93,7 +93,7 @@ final class TwoHopMatcher {
       return existingOffset;
     }
     candidates.addInt(0);
-    int oldestVersion = secondHop.lists.getOldestVersion(neighbor, answer.sendTick);
+    int oldestVersion = secondHop.lists.getOldestVersion(neighbor, answer);
     int newestVersion = secondHop.lists.getNewestVersion(neighbor, answer.receiveTick);
     for (int version = oldestVersion; version <= newestVersion && answer.consumeStep(); version++) {
       int row = VersionedEdgeLists.getRow(neighbor, version);

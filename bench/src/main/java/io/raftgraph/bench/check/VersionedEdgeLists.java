@@ -42,11 +42,10 @@ final class VersionedEdgeLists extends VertexVersions {
   private VersionedEdgeLists(
       Workload workload, WriteHistory history, EdgeLabel label, boolean outgoing) {
     super(
+        workload.getDataSet(),
         history,
         outgoing ? history.decidedChanges : history.inHalfChanges,
-        workload
-            .getDataSet()
-            .getVertexCount(outgoing ? label.getSourceLabel() : label.getTargetLabel()),
+        outgoing ? label.getSourceLabel() : label.getTargetLabel(),
         payment ->
             workload.getWrite(payment) instanceof PaymentWrite.EdgeWrite write
                     && write.edge().label() == label

@@ -13,9 +13,10 @@ final class VersionedRisks extends VertexVersions {
 
   VersionedRisks(Workload workload, WriteHistory history) {
     super(
+        workload.getDataSet(),
         history,
         history.decidedChanges,
-        workload.getDataSet().getVertexCount(VertexLabel.ACCOUNT),
+        VertexLabel.ACCOUNT,
         payment ->
             workload.getWrite(payment) instanceof PaymentWrite.RiskUpdate update
                 ? update.account()
@@ -34,9 +35,7 @@ final class VersionedRisks extends VertexVersions {
   int getVisibleRisks(int account, RecordedAnswer answer) {
     int risks = 0;
     int newestVersion = getNewestVersion(account, answer.receiveTick);
-    for (int version = getOldestVersion(account, answer.sendTick);
-        version <= newestVersion;
-        version++) {
+    for (int version = getOldestVersion(account, answer); version <= newestVersion; version++) {
       risks |=
           1
               << (version == starts[account]

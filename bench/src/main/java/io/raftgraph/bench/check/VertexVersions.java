@@ -1,8 +1,13 @@
 package io.raftgraph.bench.check;
 
+import io.raftgraph.bench.workload.DataSet;
 import io.raftgraph.bench.workload.SortedInts;
+import io.raftgraph.bench.workload.VertexLabel;
+import io.raftgraph.client.Elements;
+import io.raftgraph.protocol.ShardRouting;
 import java.util.Arrays;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 
 /**
  * The changes of one kind, by vertex, and the times at which a read may see them. Immutable.
@@ -23,9 +28,31 @@ class VertexVersions {
   /** The earliest tick at which this and all earlier events of the vertex may have been sent. */
   private final int[] sentTicks;
 
+  /** By vertex. Empty unless reads may lag. */
+  private final short[] shards;
+
   /** {@code vertexOfPayment} is negative for a payment of another kind. */
   VertexVersions(
-      WriteHistory history, ChangeLog log, int vertexCount, IntUnaryOperator vertexOfPayment) {
+      DataSet dataSet,
+      WriteHistory history,
+      ChangeLog log,
+      VertexLabel label,
+      IntUnaryOperator vertexOfPayment) {
+    int vertexCount = dataSet.getVertexCount(label);
+    boolean isRelaxed = dataSet.getVariant().isRelaxed();
+    shards = new short[isRelaxed ? vertexCount : 0];
+    IntStream.range(0, shards.length)
+        .parallel()
+        .forEach(
+            vertex ->
+                shards[vertex] =
+                    (short)
+                        ShardRouting.getShard(
+                            Elements.createVertexId(
+                                label.getText(), dataSet.getKeys().formatVertexKey(label, vertex)),
+                            history.getShardCount()));
+    // With wait_for: SOURCE, an acknowledgement says nothing about the in half.
+    boolean isAcknowledged = !isRelaxed || log == history.decidedChanges;
     int[] ordered = log.listPaymentsInOrder(payment -> vertexOfPayment.applyAsInt(payment) >= 0);
     Grouping grouping =
         Grouping.groupItems(
@@ -35,7 +62,9 @@ class VertexVersions {
     savedTicks =
         Arrays.stream(payments)
             .parallel()
-            .map(payment -> history.getSavedTick(log, payment))
+            .map(
+                payment ->
+                    isAcknowledged ? history.getSavedTick(log, payment) : log.receiveTicks[payment])
             .toArray();
     sentTicks = Arrays.stream(payments).parallel().map(history::getEarliestSendTick).toArray();
     for (int vertex = 0; vertex < vertexCount; vertex++) {
@@ -59,9 +88,12 @@ class VertexVersions {
     return starts[vertex];
   }
 
-  /** Returns the oldest version that a read sent at {@code sendTick} may see. */
-  final int getOldestVersion(int vertex, int sendTick) {
-    return SortedInts.findFirstAbove(savedTicks, starts[vertex], starts[vertex + 1], sendTick - 1);
+  /** Returns the oldest version that {@code answer} may have seen. */
+  final int getOldestVersion(int vertex, RecordedAnswer answer) {
+    int lagMs = answer.lags.getMaxLagMs() == 0 ? 0 : answer.lags.getLagMs(shards[vertex]);
+    // The changes of earlier runs have tick 0, and are older than any lag.
+    int tick = Math.max(1, answer.sendTick - lagMs * Ticks.PER_MS);
+    return SortedInts.findFirstAbove(savedTicks, starts[vertex], starts[vertex + 1], tick - 1);
   }
 
   /** Returns the newest version that a read answered at {@code receiveTick} may see. */

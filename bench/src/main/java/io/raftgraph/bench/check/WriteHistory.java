@@ -35,6 +35,15 @@ public final class WriteHistory {
   byte[] acknowledgedOutcomes = new byte[0];
   private IntUnaryOperator earliestSendTicks = _ -> 0;
   private long clusterChangeCount;
+  private final int shardCount;
+
+  public WriteHistory(int shardCount) {
+    this.shardCount = shardCount;
+  }
+
+  int getShardCount() {
+    return shardCount;
+  }
 
   /** Returns the number of changes that all shards held at the end of the last recorded run. */
   public long getClusterChangeCount() {

@@ -1,8 +1,11 @@
 package io.raftgraph.bench.cluster;
 
 import io.raftgraph.protocol.ReplicaStatuses;
+import io.raftgraph.protocol.v1.NodeStatus;
 import io.raftgraph.protocol.v1.ReplicaStatus;
 import io.raftgraph.protocol.v1.StatusResponse;
+import io.raftgraph.protocol.v1.TraversalIndexStatus;
+import java.util.List;
 
 /** Reads what the benchmarks need from a cluster's status. */
 public final class ClusterStatuses {
@@ -20,6 +23,18 @@ public final class ClusterStatuses {
             shard ->
                 shard.getLeader() != 0
                     && shard.getReplicasList().stream().allMatch(ClusterStatuses::isCurrent));
+  }
+
+  /** Returns the reachable index nodes. */
+  public static List<NodeStatus> listIndexNodes(StatusResponse status) {
+    return status.getNodesList().stream().filter(NodeStatus::hasTraversalIndex).toList();
+  }
+
+  /** Returns whether a reachable node is still building its traversal index. */
+  public static boolean isBuildingIndex(StatusResponse status) {
+    return listIndexNodes(status).stream()
+        .anyMatch(
+            node -> node.getTraversalIndex().getState() == TraversalIndexStatus.State.BUILDING);
   }
 
   /** Returns the highest applied sequence of each shard. */

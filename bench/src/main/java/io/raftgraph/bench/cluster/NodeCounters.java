@@ -13,6 +13,8 @@ public final class NodeCounters {
   public static final String PEER_BATCHES = "raftgraph.peer.batches";
   public static final String FSYNCS = "raftgraph.wal.fsyncs";
 
+  public static final String ELECTIONS = "raftgraph.elections";
+
   private final Map<Integer, Map<String, Double>> latestByNode = new HashMap<>();
   private final Map<String, Double> totals = new TreeMap<>();
 

@@ -10,6 +10,7 @@ import io.raftgraph.bench.workload.PaymentWrite;
 import io.raftgraph.bench.workload.RiskCheck;
 import io.raftgraph.bench.workload.RiskQuery;
 import io.raftgraph.client.CallType;
+import io.raftgraph.client.EncodedRead;
 import io.raftgraph.client.RaftGraphClient;
 import io.raftgraph.client.ResponseHandler;
 import io.raftgraph.protocol.Errors;
@@ -18,6 +19,8 @@ import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.WriteResponse;
 import io.raftgraph.protocol.wire.MalformedDataException;
 import io.raftgraph.protocol.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.ScheduledExecutorService;
 
 /** Sends payments through one client, on the client's own I/O thread. */
@@ -26,10 +29,14 @@ public final class RaftGraphTarget implements PaymentTarget {
   private final RequestEncoder encoder;
   private final AnswerDecoder decoder;
   private final boolean setsRequestIds;
+  private final boolean separatesReads;
   private final WireWriter request = new WireWriter();
   private final Violations violations;
 
-  public RaftGraphTarget(RaftGraphClient client, Keys keys, Violations violations) {
+  /** With {@code separatesReads}, each traversal of a check is a request of its own. */
+  public RaftGraphTarget(
+      RaftGraphClient client, Keys keys, boolean separatesReads, Violations violations) {
+    this.separatesReads = separatesReads;
     this.client = client;
     this.violations = violations;
     encoder = new RequestEncoder(keys);
@@ -46,7 +53,7 @@ public final class RaftGraphTarget implements PaymentTarget {
   public void sendWrite(int payment, PaymentWrite write, Callback callback) {
     long routingHash = encoder.writePayment(request.clear(), payment, write);
     if (setsRequestIds) {
-      encoder.appendRequestId(request, payment);
+      encoder.appendWriteOptions(request, payment);
     }
     client.sendEncoded(
         CallType.WRITE,
@@ -71,28 +78,41 @@ public final class RaftGraphTarget implements PaymentTarget {
   }
 
   @Override
-  public void sendQuery(RiskCheck check, int queryIndex, Callback callback) {
-    RiskQuery query = check.getQuery(queryIndex);
-    client.sendEncoded(
-        query == RiskQuery.TRANSFER_CYCLE ? CallType.FIND_PATHS : CallType.TRAVERSE,
-        encoder.writeQuery(request.clear(), check, query),
-        request,
-        new ResponseHandler() {
-          @Override
-          public void onResponse(byte[] bytes, int offset, int length) {
-            try {
-              AnswerDigest digest = decoder.decodeAnswer(query, bytes, offset, length);
-              callback.onAnswer(queryIndex, digest, decoder.getEdgesExamined());
-            } catch (MalformedDataException failure) {
-              onError(reportMalformedResponse(failure));
-            }
-          }
+  public void sendCheck(RiskCheck check, Callback callback) {
+    List<EncodedRead> reads = new ArrayList<>(RiskCheck.QUERY_COUNT);
+    for (int queryIndex = 0; queryIndex < RiskCheck.QUERY_COUNT; queryIndex++) {
+      RiskQuery query = check.getQuery(queryIndex);
+      CallType type = query == RiskQuery.TRANSFER_CYCLE ? CallType.FIND_PATHS : CallType.TRAVERSE;
+      long routingHash = encoder.writeQuery(request.clear(), check, query);
+      ResponseHandler handler = createAnswerHandler(query, queryIndex, callback);
+      if (separatesReads) {
+        client.sendEncoded(type, routingHash, request, handler);
+      } else {
+        reads.add(new EncodedRead(type, routingHash, request.toByteArray(), handler));
+      }
+    }
+    if (!separatesReads) {
+      client.sendEncodedReads(reads);
+    }
+  }
 
-          @Override
-          public void onError(ErrorDetail error) {
-            callback.onQueryFailure(error);
-          }
-        });
+  private ResponseHandler createAnswerHandler(RiskQuery query, int queryIndex, Callback callback) {
+    return new ResponseHandler() {
+      @Override
+      public void onResponse(byte[] bytes, int offset, int length) {
+        try {
+          AnswerDigest digest = decoder.decodeAnswer(query, bytes, offset, length);
+          callback.onAnswer(queryIndex, digest, decoder.getEdgesExamined());
+        } catch (MalformedDataException failure) {
+          onError(reportMalformedResponse(failure));
+        }
+      }
+
+      @Override
+      public void onError(ErrorDetail error) {
+        callback.onQueryFailure(error);
+      }
+    };
   }
 
   private ErrorDetail reportMalformedResponse(Exception failure) {

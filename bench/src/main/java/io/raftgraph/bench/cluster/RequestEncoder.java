@@ -2,6 +2,7 @@ package io.raftgraph.bench.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
 import io.raftgraph.bench.workload.EdgeLabel;
@@ -12,11 +13,13 @@ import io.raftgraph.bench.workload.PaymentWrite;
 import io.raftgraph.bench.workload.PropertyNames;
 import io.raftgraph.bench.workload.RiskCheck;
 import io.raftgraph.bench.workload.RiskQuery;
+import io.raftgraph.bench.workload.Variant;
 import io.raftgraph.bench.workload.VertexLabel;
 import io.raftgraph.bench.workload.Workload;
 import io.raftgraph.client.Elements;
 import io.raftgraph.protocol.ShardRouting;
 import io.raftgraph.protocol.v1.AggregateRequest;
+import io.raftgraph.protocol.v1.Consistency;
 import io.raftgraph.protocol.v1.Direction;
 import io.raftgraph.protocol.v1.Filter;
 import io.raftgraph.protocol.v1.FindPathsRequest;
@@ -45,20 +48,37 @@ public final class RequestEncoder {
 
   public RequestEncoder(Keys keys) {
     this.keys = keys;
+    // All reads have these options in the same fields.
+    ByteString readOptions =
+        keys.getVariant().isRelaxed()
+            ? TraverseRequest.newBuilder()
+                .setConsistency(Consistency.FOLLOWER)
+                .setMaxLagMs(Variant.MAX_LAG_MS)
+                .build()
+                .toByteString()
+            : ByteString.EMPTY;
     for (RiskQuery query : RiskQuery.values()) {
-      queryTemplates.put(query, createTemplate(query).build().toByteArray());
+      queryTemplates.put(
+          query, createTemplate(query).build().toByteString().concat(readOptions).toByteArray());
     }
     totalsStepTemplate = createTransferStep(RiskQuery.TOTALS_LIMIT).toByteArray();
   }
 
-  /** Replaces the id that the client generates for a WriteRequest with the caller's own. */
-  public void appendRequestId(WireWriter request, int payment) {
+  /**
+   * Appends what a production WriteRequest has besides its mutation, such as the caller's own id.
+   */
+  public void appendWriteOptions(WireWriter request, int payment) {
     writeKey(
         request,
         WriteRequest.REQUEST_ID_FIELD_NUMBER,
         KeyFormat.PAYMENT_ID,
         keys.getEdgeKey(payment));
-    request.writeVarintField(WriteRequest.REQUEST_ID_IS_UNIQUE_FIELD_NUMBER, 0);
+    boolean isRelaxed = keys.getVariant().isRelaxed();
+    request.writeVarintField(WriteRequest.REQUEST_ID_IS_UNIQUE_FIELD_NUMBER, isRelaxed ? 1 : 0);
+    if (isRelaxed) {
+      request.writeVarintField(
+          WriteRequest.WAIT_FOR_FIELD_NUMBER, WriteRequest.WaitFor.SOURCE_VALUE);
+    }
   }
 
   /** Appends the mutation of {@code payment} to a WriteRequest. */

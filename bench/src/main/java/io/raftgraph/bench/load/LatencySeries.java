@@ -66,6 +66,17 @@ public final class LatencySeries {
 
   /** Summarizes the operations that were due in [{@code fromSecond}, {@code toSecond}). */
   public LatencySummary summarizeSeconds(int fromSecond, int toSecond) {
+    return LatencySummary.fromMicroseconds(mergeSeconds(fromSecond, toSecond), limitNs / 1000);
+  }
+
+  /** Counts the operations of such a range that succeeded within {@link #FAILURE_LATENCY}. */
+  public long countSuccesses(int fromSecond, int toSecond) {
+    Histogram total = mergeSeconds(fromSecond, toSecond);
+    return total.getCountBetweenValues(
+        0, total.lowestEquivalentValue(FAILURE_LATENCY.toNanos() / 1000) - 1);
+  }
+
+  private Histogram mergeSeconds(int fromSecond, int toSecond) {
     Histogram total = new Histogram(SIGNIFICANT_DIGITS);
     for (List<IntCountsHistogram> histograms : histogramsByThread) {
       for (int second = Math.max(0, fromSecond);
@@ -74,6 +85,6 @@ public final class LatencySeries {
         total.add(histograms.get(second));
       }
     }
-    return LatencySummary.fromMicroseconds(total, limitNs / 1000);
+    return total;
   }
 }

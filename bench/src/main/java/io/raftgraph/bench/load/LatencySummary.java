@@ -19,4 +19,8 @@ public record LatencySummary(
         histogram.getMaxValue() / 1000.0,
         histogram.getTotalCount() - histogram.getCountBetweenValues(0, limitUs));
   }
+
+  public long countTimely() {
+    return count - lateCount;
+  }
 }

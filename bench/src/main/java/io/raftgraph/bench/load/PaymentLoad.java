@@ -12,10 +12,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
 
 /** Sends the payments of one run, and records their latencies, acknowledgements and answers. */
 public final class PaymentLoad {
@@ -25,6 +27,7 @@ public final class PaymentLoad {
   private final Workload workload;
   private final Schedule schedule;
   private final Partition partition;
+  private final Set<PaymentPart> parts;
   private final WriteHistory history;
   private final int firstPayment;
   private final OpenLoopDriver driver;
@@ -32,6 +35,9 @@ public final class PaymentLoad {
   private final LatencySeries writeLatencies;
   private final LatencySeries checkLatencies;
   private final LongAdder edgesExamined = new LongAdder();
+  private final LongAdder indexedCheckCount = new LongAdder();
+  private final List<LongAdder> indexedCountsByQuery =
+      Stream.generate(LongAdder::new).limit(RiskCheck.QUERY_COUNT).toList();
   private final Map<ErrorCode, Failures> failuresByCode = new ConcurrentHashMap<>();
 
   /** The failed requests with one error code, warm-up included. */
@@ -47,11 +53,13 @@ public final class PaymentLoad {
       Workload workload,
       Schedule schedule,
       Partition partition,
+      Set<PaymentPart> parts,
       Duration maxClockSkew,
       WriteHistory history) {
     this.workload = workload;
     this.schedule = schedule;
     this.partition = partition;
+    this.parts = parts;
     this.history = history;
     firstPayment = history.getEndPayment();
     driver = new OpenLoopDriver(schedule, partition);
@@ -64,7 +72,11 @@ public final class PaymentLoad {
                 ? 0
                 : Schedule.toTick(
                     getIntendedNs(payment) - (isOwnPayment(payment) ? 0 : maxClockSkew.toNanos())));
-    answers = new AnswerLog(partition.getSize(schedule.getOperationCount()), this::getPayment);
+    answers =
+        new AnswerLog(
+            partition.getSize(schedule.getOperationCount()),
+            this::getPayment,
+            workload.getDataSet().getVariant());
   }
 
   public void start(List<? extends PaymentTarget> targets) {
@@ -90,8 +102,7 @@ public final class PaymentLoad {
 
   /** Returns the latency limits that the run has exceeded, whatever its remaining payments do. */
   public List<String> listFailedLimits(long undecidedCount) {
-    long paymentCount =
-        schedule.getRate() * schedule.getDuration().toMillis() / 1000 / partition.count();
+    long paymentCount = schedule.getMeasuredCount() / partition.count();
     List<String> failedLimits = new ArrayList<>();
     if ((checkLatencies.getMissCount() + undecidedCount) * 1000 > paymentCount) {
       failedLimits.add("99.9% of risk checks within 50 ms");
@@ -119,6 +130,16 @@ public final class PaymentLoad {
     return edgesExamined.sum();
   }
 
+  /** Returns the risk checks of the measured period whose queries the index all answered. */
+  public long getIndexedCheckCount() {
+    return indexedCheckCount.sum();
+  }
+
+  /** Returns the answers of the index in the measured period, by the query's index in its check. */
+  public List<Long> getIndexedCountsByQuery() {
+    return indexedCountsByQuery.stream().map(LongAdder::sum).toList();
+  }
+
   public Map<ErrorCode, Failures> getFailures() {
     return new TreeMap<>(failuresByCode);
   }
@@ -138,10 +159,11 @@ public final class PaymentLoad {
     private final int row;
     private final long intendedNs;
     private final int sendTick = Schedule.toTick(schedule.getElapsedNs());
-    private int pendingQueryCount = RiskCheck.QUERY_COUNT;
-    private boolean writePending = true;
+    private int pendingQueryCount = parts.contains(PaymentPart.CHECKS) ? RiskCheck.QUERY_COUNT : 0;
+    private boolean writePending = parts.contains(PaymentPart.WRITES);
     private boolean queryFailed;
     private long examinedCount;
+    private int indexedCount;
 
     Payment(int row, long intendedNs) {
       this.row = row;
@@ -150,10 +172,11 @@ public final class PaymentLoad {
 
     void sendRequests(PaymentTarget target) {
       int payment = getPayment(row);
-      target.sendWrite(payment, workload.getWrite(payment), this);
-      RiskCheck check = workload.getRiskCheck(payment);
-      for (int queryIndex = 0; queryIndex < RiskCheck.QUERY_COUNT; queryIndex++) {
-        target.sendQuery(check, queryIndex, this);
+      if (writePending) {
+        target.sendWrite(payment, workload.getWrite(payment), this);
+      }
+      if (pendingQueryCount > 0) {
+        target.sendCheck(workload.getRiskCheck(payment), this);
       }
     }
 
@@ -178,6 +201,12 @@ public final class PaymentLoad {
       long nowNs = schedule.getElapsedNs();
       answers.recordAnswer(row, queryIndex, sendTick, Schedule.toTick(nowNs), digest);
       examinedCount += edgeCount;
+      if (digest.isFromIndex() && schedule.getSecond(intendedNs) >= 0) {
+        indexedCountsByQuery.get(queryIndex).increment();
+        if (++indexedCount == RiskCheck.QUERY_COUNT) {
+          indexedCheckCount.increment();
+        }
+      }
       completeQuery(nowNs);
     }
 

@@ -25,5 +25,5 @@ public interface PaymentTarget {
 
   void sendWrite(int payment, PaymentWrite write, Callback callback);
 
-  void sendQuery(RiskCheck check, int queryIndex, Callback callback);
+  void sendCheck(RiskCheck check, Callback callback);
 }

@@ -1,5 +1,6 @@
 package io.raftgraph.bench.load;
 
+import io.raftgraph.bench.check.Ticks;
 import java.time.Duration;
 
 /**
@@ -11,24 +12,47 @@ public final class Schedule {
       "rate must be at least 1, duration from 1s to 5h, and their product at most 1 billion";
 
   private static final long NANOS_PER_SECOND = 1_000_000_000;
-  private static final long NANOS_PER_TICK = 10_000;
+  private static final long NANOS_PER_TICK = 1_000_000 / Ticks.PER_MS;
   private static final int MAX_OPERATIONS = 1_000_000_000;
   private static final Duration MAX_DURATION = Duration.ofHours(5);
+
+  /** A part of the measured period in which the rate is {@code factor} times as high. */
+  public record Burst(Duration start, Duration duration, double factor) {
+    static final Burst NONE = new Burst(Duration.ZERO, Duration.ZERO, 1);
+
+    public Duration getEnd() {
+      return start.plus(duration);
+    }
+  }
 
   private final int rate;
   private final long warmUpNs;
   private final Duration duration;
   private final double warmUpCount;
+  private final double burstFactor;
+
+  // In operations of the measured period.
+  private final double burstStart;
+  private final double burstCount;
+
   private volatile long startNs;
 
   public Schedule(int rate, Duration warmUp, Duration duration) {
-    if (!isValid(rate, warmUp, duration)) {
+    this(rate, warmUp, duration, Burst.NONE);
+  }
+
+  /** {@code burst} must end within {@code duration}. */
+  public Schedule(int rate, Duration warmUp, Duration duration, Burst burst) {
+    if (!isValid((int) (rate * burst.factor), warmUp, duration)) {
       throw new IllegalArgumentException(REQUIREMENTS);
     }
     this.rate = rate;
     this.duration = duration;
     warmUpNs = warmUp.toNanos();
     warmUpCount = 0.5 * rate * warmUpNs / NANOS_PER_SECOND;
+    burstFactor = burst.factor;
+    burstStart = rate * (burst.start.toMillis() / 1e3);
+    burstCount = burstFactor * rate * (burst.duration.toMillis() / 1e3);
   }
 
   /** Returns whether the arguments meet the {@link #REQUIREMENTS}. */
@@ -56,14 +80,25 @@ public final class Schedule {
   }
 
   public int getOperationCount() {
-    return (int) Math.ceil(warmUpCount) + (int) (rate * duration.toMillis() / 1000);
+    return (int) Math.ceil(warmUpCount) + getMeasuredCount();
+  }
+
+  /** Returns the number of operations after the warm-up. */
+  public int getMeasuredCount() {
+    return (int)
+        (rate * duration.toMillis() / 1000 + (long) (burstCount - burstCount / burstFactor));
   }
 
   /** Returns the time at which {@code operation} is due, on the scale of {@link #getElapsedNs}. */
   public long getIntendedNs(int operation) {
-    return operation < warmUpCount
-        ? (long) (warmUpNs * Math.sqrt(operation / warmUpCount))
-        : warmUpNs + (long) ((operation - warmUpCount) * NANOS_PER_SECOND / rate);
+    if (operation < warmUpCount) {
+      return (long) (warmUpNs * Math.sqrt(operation / warmUpCount));
+    }
+    double measuredCount = operation - warmUpCount;
+    double countInBurst = Math.clamp(measuredCount - burstStart, 0, burstCount);
+    return warmUpNs
+        + (long)
+            ((measuredCount - countInBurst + countInBurst / burstFactor) * NANOS_PER_SECOND / rate);
   }
 
   /** Returns the time since the start of the warm-up. */

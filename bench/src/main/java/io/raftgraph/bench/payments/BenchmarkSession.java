@@ -2,7 +2,9 @@ package io.raftgraph.bench.payments;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.TextFormat;
 import io.raftgraph.bench.check.WriteHistory;
+import io.raftgraph.bench.cluster.BenchmarkSchema;
 import io.raftgraph.bench.cluster.BulkLoader;
 import io.raftgraph.bench.cluster.ClientGroup;
 import io.raftgraph.bench.cluster.ClusterControl;
@@ -15,6 +17,7 @@ import io.raftgraph.bench.workload.Workload;
 import io.raftgraph.client.ClientBuilder;
 import io.raftgraph.client.RaftGraphClient;
 import io.raftgraph.protocol.v1.AccessRole;
+import io.raftgraph.protocol.v1.ApplySchemaRequest;
 import io.raftgraph.protocol.v1.CreateCredentialRequest;
 import io.raftgraph.protocol.v1.CredentialServiceGrpc;
 import io.raftgraph.protocol.v1.NodeInfo;
@@ -38,7 +41,7 @@ public final class BenchmarkSession implements Closeable {
   private final SessionOptions options;
   private final Consumer<String> progress;
   private final Workload workload;
-  private final WriteHistory history = new WriteHistory();
+  private final WriteHistory history;
   private final CpuPlan cpuPlan;
   private final @Nullable ClusterControl control;
   private final Supplier<ClientBuilder> clientBuilders;
@@ -77,6 +80,7 @@ public final class BenchmarkSession implements Closeable {
                         cluster.nodeCount(),
                         cluster.shardCount(),
                         cpuPlan.getNodeCpuLists(),
+                        cluster.indexNodeCount(),
                         options.variant().isProduction(),
                         allowsNetworkFaults));
         clientBuilders = control::createClientBuilder;
@@ -90,16 +94,40 @@ public final class BenchmarkSession implements Closeable {
         clientBuilders = cluster.clientBuilders();
       }
     }
+    history = new WriteHistory(getAdminClient().getTopology().getShardCount());
   }
 
-  /** Writes this generator's share of the data set. */
+  /** Declares the schema, and writes this generator's share of the data set. */
   public void loadDataSet() {
+    loadDataSet(options.schema());
+  }
+
+  /** Returns when every shard enforces {@code schema}, and its index is ready. */
+  public void applySchema(BenchmarkSchema schema) {
+    getAdminClient()
+        .applySchema(ApplySchemaRequest.newBuilder().setSchema(schema.createSchema()).build());
+  }
+
+  void loadDataSet(BenchmarkSchema schema) {
+    if (schema != BenchmarkSchema.NONE && options.generator().index() == 0) {
+      applySchema(schema);
+    }
     long edgeCount = workload.getDataSet().getTotalEdgeCount() / options.generator().count();
     progress.accept("Loading %,d edges".formatted(edgeCount));
     long startNs = System.nanoTime();
     createLoader().loadDataSet(workload.getDataSet());
     double seconds = (System.nanoTime() - startNs) / 1e9;
     progress.accept("Loaded in %.1f s: %,.0f edges/s".formatted(seconds, edgeCount / seconds));
+  }
+
+  /** Returns the cluster's schema on one line, without asking a cluster that should have none. */
+  String describeSchema() {
+    return options.schema() == BenchmarkSchema.NONE
+        ? "none"
+        : TextFormat.printer()
+            .emittingSingleLine(true)
+            .printToString(getAdminClient().getSchema().getSchema())
+            .strip();
   }
 
   public BulkLoader createLoader() {

@@ -6,11 +6,13 @@ import io.raftgraph.bench.check.AnswerChecker;
 import io.raftgraph.bench.check.Violations;
 import io.raftgraph.bench.check.WriteChecker;
 import io.raftgraph.bench.cluster.ClusterStatuses;
+import io.raftgraph.bench.cluster.CpuTimes;
 import io.raftgraph.bench.cluster.NodeCounters;
 import io.raftgraph.bench.cluster.RaftGraphTarget;
 import io.raftgraph.bench.load.LatencySeries;
 import io.raftgraph.bench.load.PaymentLoad;
 import io.raftgraph.bench.load.Schedule;
+import io.raftgraph.bench.workload.Variant;
 import io.raftgraph.bench.workload.Workload;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ErrorCode;
@@ -37,6 +39,7 @@ public final class PaymentRun {
   private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(1);
   private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(100);
   private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration INDEX_TIMEOUT = Duration.ofMinutes(2);
 
   /** Per payment per second: twice what is allocated between two collections. */
   private static final long HEAP_BYTES_PER_RATE = 40 << 10;
@@ -54,6 +57,9 @@ public final class PaymentRun {
       Violations violations,
       Map<String, Double> nodeCounters,
       Duration generatorCpuTime,
+      double stealPercent,
+      StatusResponse finalStatus,
+      Duration checkingTime,
       Duration measuredTime) {}
 
   private final BenchmarkSession session;
@@ -63,6 +69,7 @@ public final class PaymentRun {
   private final PaymentLoad load;
   private final ConsumerFleet consumers;
   private @Nullable Duration initialCpuTime;
+  private CpuTimes initialMachineTimes = CpuTimes.readTimes();
   private boolean stopsOnFailure;
 
   /** Starts the warm-up at {@code startTime}, or as soon as possible if that is null. */
@@ -76,6 +83,7 @@ public final class PaymentRun {
             workload,
             schedule,
             session.getOptions().generator(),
+            session.getOptions().parts(),
             MAX_CLOCK_SKEW,
             session.getHistory());
     growHeap(
@@ -87,9 +95,20 @@ public final class PaymentRun {
     consumers = new ConsumerFleet(session, schedule, load, violations);
     List<RaftGraphTarget> targets =
         session.getRequestClients().stream()
-            .map(client -> new RaftGraphTarget(client, workload.getDataSet().getKeys(), violations))
+            .map(
+                client ->
+                    new RaftGraphTarget(
+                        client,
+                        workload.getDataSet().getKeys(),
+                        session.getOptions().separatesReads(),
+                        violations))
             .toList();
-    Duration delay = startTime == null ? Duration.ZERO : Duration.between(Instant.now(), startTime);
+    awaitIndexes();
+    // A lagging read must not miss the end of the data set or of the previous run.
+    Duration delay =
+        startTime == null
+            ? Duration.ofMillis(Variant.MAX_LAG_MS)
+            : Duration.between(Instant.now(), startTime);
     if (delay.isNegative()) {
       consumers.stopAndCheck();
       throw new IOException(
@@ -120,6 +139,23 @@ public final class PaymentRun {
     runtime.gc();
   }
 
+  private void awaitIndexes() throws InterruptedException {
+    long deadlineNs = System.nanoTime() + INDEX_TIMEOUT.toNanos();
+    while (ClusterStatuses.isBuildingIndex(session.getAdminClient().getStatus())) {
+      if (System.nanoTime() > deadlineNs) {
+        session.reportProgress(
+            "An index is still not ready after " + INDEX_TIMEOUT.toSeconds() + " s");
+        return;
+      }
+      Thread.sleep(DRAIN_POLL_INTERVAL);
+    }
+  }
+
+  /** Returns the growth of a counter, summed over all nodes, up to the latest status. */
+  public double getCounter(String name) {
+    return counters.getTotals().getOrDefault(name, 0.0);
+  }
+
   public Schedule getSchedule() {
     return schedule;
   }
@@ -143,7 +179,7 @@ public final class PaymentRun {
   }
 
   /** Like {@link #waitUntil(Duration)}, without status requests. */
-  void sleepUntil(Duration time) throws InterruptedException {
+  public void sleepUntil(Duration time) throws InterruptedException {
     pollUntil(time, () -> {});
   }
 
@@ -151,6 +187,7 @@ public final class PaymentRun {
     if (initialCpuTime == null) {
       Thread.sleep(schedule.getMeasuredTime().negated());
       initialCpuTime = getProcessCpuTime();
+      initialMachineTimes = CpuTimes.readTimes();
       sampleStatus();
     }
     while (!load.getDriver().isStopped() && schedule.getMeasuredTime().compareTo(time) < 0) {
@@ -182,12 +219,14 @@ public final class PaymentRun {
     load.getDriver().awaitCompletion();
     Duration measuredTime = schedule.getMeasuredTime();
     Duration cpuTime = getProcessCpuTime().minus(requireNonNull(initialCpuTime));
-    sampleStatus();
+    double stealPercent = CpuTimes.readTimes().getStealPercentSince(initialMachineTimes);
+    StatusResponse finalStatus = sampleStatus().orElse(StatusResponse.getDefaultInstance());
     Map<String, Double> nodeCounters = new TreeMap<>(counters.getTotals());
     drainStreams();
     consumers.stopAndCheck();
     session.getCpuPlan().unpinGenerator();
     session.reportProgress("Checking answers and streams");
+    long checkingStartNs = System.nanoTime();
     new WriteChecker(session.getWorkload(), session.getHistory(), violations).checkWrites();
     AnswerChecker checker =
         new AnswerChecker(
@@ -195,13 +234,17 @@ public final class PaymentRun {
             session.getHistory(),
             AnswerChecker.DEFAULT_STEP_BUDGET,
             violations);
+    AnswerChecker.Result answers = checker.checkAnswers(load.getAnswers());
     return new Result(
         load,
         consumers.getDeliveryLatencies(),
-        checker.checkAnswers(load.getAnswers()),
+        answers,
         violations,
         nodeCounters,
         cpuTime,
+        stealPercent,
+        finalStatus,
+        Duration.ofNanos(System.nanoTime() - checkingStartNs),
         measuredTime);
   }
 

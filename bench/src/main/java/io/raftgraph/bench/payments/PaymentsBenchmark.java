@@ -1,6 +1,5 @@
 package io.raftgraph.bench.payments;
 
-import io.raftgraph.bench.cluster.SlowFault;
 import io.raftgraph.bench.load.RateSearch;
 import io.raftgraph.bench.load.Schedule;
 import java.io.IOException;
@@ -12,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the payments benchmark at a fixed rate, or searches for the rated load. */
@@ -21,6 +21,9 @@ public final class PaymentsBenchmark {
 
   /** The rates of the full runs of a search, relative to the highest rate that passed a probe. */
   private static final double[] CONFIRMATION_FACTORS = {0.9, 0.8, 0.68, 0.5, 0.3};
+
+  /** How many failed full runs of a search are repeated because they do not count. */
+  private static final int MAX_REPEATS = 2;
 
   /** A far overloaded probe leaves a backlog that disturbs the next ones. */
   private static final double PROBE_STEP_FACTOR = 1.4;
@@ -52,7 +55,7 @@ public final class PaymentsBenchmark {
   }
 
   public PaymentsReport runAtRate(int rate) throws IOException, InterruptedException {
-    Schedule schedule = new Schedule(rate, plan.warmUp(), plan.duration());
+    Schedule schedule = plan.scenario().createSchedule(rate, plan.warmUp(), plan.duration());
     try (BenchmarkSession session = startSession()) {
       prepareData(session);
       return completeRun(
@@ -82,12 +85,9 @@ public final class PaymentsBenchmark {
         .withTrials(searchReports.stream().map(PaymentsReport.Trial::new).toList());
   }
 
-  /** A probe is too short to absorb a failover, so the rack is down throughout instead. */
   private int probeCapacity(BenchmarkSession session, int initialRate)
       throws IOException, InterruptedException {
-    if (plan.scenario() instanceof Scenario.RackOutage) {
-      session.getControl().killNodes(session.listNodesOfFailingRack());
-    }
+    plan.scenario().prepareProbes(session);
     Duration duration = Collections.min(List.of(plan.duration(), MAX_PROBE_DURATION));
     return RateSearch.findMaxRate(
         initialRate,
@@ -98,15 +98,18 @@ public final class PaymentsBenchmark {
                     session,
                     new Schedule(
                         rate, searchReports.isEmpty() ? plan.warmUp() : PROBE_WARM_UP, duration),
-                    new Scenario.Steady()));
+                    Scenario.STEADY));
   }
 
   private void confirmRate(int capacity, RateSearch.Trial trial)
       throws IOException, InterruptedException {
+    int remainingRepeats = MAX_REPEATS;
     for (double factor : CONFIRMATION_FACTORS) {
-      if (capacity == 0 || hasViolation() || trial.passesAt((int) (capacity * factor))) {
-        return;
-      }
+      do {
+        if (capacity == 0 || hasViolation() || trial.passesAt((int) (capacity * factor))) {
+          return;
+        }
+      } while (!searchReports.getLast().counts() && remainingRepeats-- > 0);
     }
   }
 
@@ -144,7 +147,7 @@ public final class PaymentsBenchmark {
 
   private void prepareData(BenchmarkSession session) throws IOException {
     if (plan.loadsData()) {
-      session.loadDataSet();
+      session.loadDataSet(plan.scenario().getInitialSchema(options.schema()));
     } else if (plan.historyFile() != null && Files.exists(plan.historyFile())) {
       session.getHistory().loadFile(plan.historyFile());
     }
@@ -155,25 +158,15 @@ public final class PaymentsBenchmark {
 
   private PaymentsReport completeRun(BenchmarkSession session, PaymentRun run, Scenario scenario)
       throws IOException, InterruptedException {
-    List<SlowPeriod> slowPeriods =
-        scenario instanceof Scenario.SlowNode(List<SlowFault> faults)
-            ? SlowPeriod.runScenario(session, run, faults)
-            : List.of();
-    RackRestart restart =
-        scenario instanceof Scenario.RackOutage ? RackRestart.runScenario(session, run) : null;
+    Function<PaymentRun.Result, Scenario.Report> reporter = scenario.runScenario(session, run);
     PaymentRun.Result result = run.awaitResult();
     if (plan.historyFile() != null) {
       session.getHistory().saveFile(plan.historyFile());
     }
-    return PaymentsReport.create(
-        session,
-        run.getSchedule(),
-        result,
-        restart == null ? null : restart.createReport(result),
-        slowPeriods.stream().map(period -> period.createReport(result)).toList());
+    return PaymentsReport.create(session, run.getSchedule(), result, reporter.apply(result));
   }
 
   private BenchmarkSession startSession() throws IOException, InterruptedException {
-    return new BenchmarkSession(options, plan.scenario() instanceof Scenario.SlowNode, progress);
+    return new BenchmarkSession(options, plan.scenario().needsNetworkFaults(), progress);
   }
 }

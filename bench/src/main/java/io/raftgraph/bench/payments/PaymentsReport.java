@@ -1,15 +1,20 @@
 package io.raftgraph.bench.payments;
 
+import com.fasterxml.jackson.annotation.JsonAnyGetter;
 import io.raftgraph.bench.check.AnswerChecker;
+import io.raftgraph.bench.cluster.ClusterStatuses;
 import io.raftgraph.bench.cluster.NodeCounters;
-import io.raftgraph.bench.cluster.SlowFault;
-import io.raftgraph.bench.load.LatencySummary;
 import io.raftgraph.bench.load.PaymentLoad;
+import io.raftgraph.bench.load.PaymentPart;
 import io.raftgraph.bench.load.Schedule;
 import io.raftgraph.bench.workload.Variant;
 import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.v1.TraversalIndexStatus;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -17,73 +22,97 @@ import org.jspecify.annotations.Nullable;
  * The result of a run. Details come first, so that the verdict ends the output.
  *
  * @param trials the runs of a search for the highest rate, in order
+ * @param stealPercent the share of this machine's CPU time that the hypervisor gave to other guests
+ * @param counts decided by {@code stealPercent} alone
  * @param paymentsPerSecond the offered rate; after a search the highest that passed, or 0
  */
 public record PaymentsReport(
     List<Period> timeline,
     Map<String, Double> nodeCounters,
     List<Trial> trials,
-    @Nullable RackFailure rackFailure,
-    List<SlowNode> slowNodes,
     Setup setup,
+    @Nullable IndexUse index,
+    @JsonAnyGetter Map<String, Object> scenarioFields,
     Period latency,
     Cost cost,
     Map<ErrorCode, PaymentLoad.Failures> failures,
     AnswerChecker.Result answers,
     List<String> violations,
     List<String> failedLimits,
+    double checkingSeconds,
+    double stealPercent,
+    boolean counts,
     double timelyCheckPercent,
     long violationCount,
     int paymentsPerSecond,
     boolean passed) {
 
-  /** The latencies of the payments that were due in a period that begins at {@code second}. */
-  public record Period(
-      int second, LatencySummary write, LatencySummary check, LatencySummary delivery) {
-    public static Period summarize(PaymentRun.Result result, int fromSecond, int toSecond) {
-      return new Period(
-          fromSecond,
-          result.load().getWriteLatencies().summarizeSeconds(fromSecond, toSecond),
-          result.load().getCheckLatencies().summarizeSeconds(fromSecond, toSecond),
-          result.deliveryLatencies().summarizeSeconds(fromSecond, toSecond));
-    }
-  }
+  /** The most of the CPU time that other guests may take from a run that counts. */
+  private static final double MAX_STEAL_PERCENT = 3;
 
   /** One run of a search. */
   public record Trial(
-      int rate, long durationSeconds, double writeP99Ms, double checkP999Ms, boolean passed) {
+      int rate,
+      long durationSeconds,
+      double writeP99Ms,
+      double checkP999Ms,
+      double stealPercent,
+      boolean passed) {
     Trial(PaymentsReport report) {
       this(
           report.paymentsPerSecond(),
           report.setup().durationSeconds(),
           report.latency().write().p99Ms(),
           report.latency().check().p999Ms(),
+          report.stealPercent(),
           report.passed());
     }
   }
-
-  /** The three phases of a rack restart. */
-  public record RackFailure(
-      List<Integer> nodes,
-      Period before,
-      Period down,
-      Period after,
-      double writeOutageMs,
-      @Nullable Long catchUpMs) {}
-
-  /** The time in which one node was slow. */
-  public record SlowNode(int node, SlowFault fault, Period latency) {}
 
   /** What ran. {@code coresPerNode} is 0 if the benchmark did not pin the nodes. */
   public record Setup(
       long seed,
       double scale,
       Variant variant,
+      String schema,
+      Set<PaymentPart> requests,
+      boolean separateReads,
       int nodeCount,
       int coresPerNode,
       int generatorCores,
       int consumerCount,
       long durationSeconds) {}
+
+  /**
+   * What the traversal index answered, in percent of the risk checks.
+   *
+   * @param checkPercent the checks of which it answered all four traversals
+   * @param nodes the index nodes at the end of the run
+   */
+  public record IndexUse(
+      double checkPercent, List<Double> percentByTraversal, List<IndexNode> nodes) {
+    static @Nullable IndexUse create(PaymentRun.Result result, long checkCount) {
+      List<IndexNode> nodes =
+          ClusterStatuses.listIndexNodes(result.finalStatus()).stream()
+              .map(
+                  node ->
+                      new IndexNode(
+                          node.getId(),
+                          node.getTraversalIndex().getState(),
+                          node.getTraversalIndex().getMemoryBytes() >> 20))
+              .toList();
+      List<Long> counts = result.load().getIndexedCountsByQuery();
+      return nodes.isEmpty() && Collections.max(counts) == 0
+          ? null
+          : new IndexUse(
+              divideRounded(100.0 * result.load().getIndexedCheckCount(), checkCount),
+              counts.stream().map(count -> divideRounded(100.0 * count, checkCount)).toList(),
+              nodes);
+    }
+  }
+
+  /** The index of one node. */
+  public record IndexNode(int node, TraversalIndexStatus.State state, long memoryMib) {}
 
   /** Resource use. A value is null if the nodes do not report its counter. */
   public record Cost(
@@ -99,8 +128,7 @@ public record PaymentsReport(
       BenchmarkSession session,
       Schedule schedule,
       PaymentRun.Result result,
-      @Nullable RackFailure rackFailure,
-      List<SlowNode> slowNodes) {
+      Scenario.Report scenario) {
     Period total = Period.summarize(result, 0, Integer.MAX_VALUE);
     long missCount =
         result.load().getCheckLatencies().getMissCount()
@@ -109,6 +137,9 @@ public record PaymentsReport(
     List<String> failedLimits = result.load().listFailedLimits(result.answers().undecidedCount());
     if (result.deliveryLatencies().getMissCount() * 100 > total.delivery().count()) {
       failedLimits.add("delivery p99 at most 250 ms");
+    }
+    if (scenario.failedLimits() != null) {
+      failedLimits = new ArrayList<>(scenario.failedLimits());
     }
     if (result.violations().getCount() > 0) {
       failedLimits.add("no violation");
@@ -124,23 +155,32 @@ public record PaymentsReport(
             .toList(),
         result.nodeCounters(),
         List.of(),
-        rackFailure,
-        slowNodes,
         new Setup(
             session.getOptions().seed(),
             session.getOptions().scale(),
             session.getOptions().variant(),
+            session.describeSchema(),
+            session.getOptions().parts(),
+            session.getOptions().separatesReads(),
             session.getAdminClient().getTopology().getNodes().size(),
             session.getCpuPlan().getCoresPerNode(),
             session.getCpuPlan().getGeneratorCoreCount(),
             session.getConsumerClients().size(),
             seconds),
+        IndexUse.create(result, total.check().count()),
+        scenario.fields(),
         total,
-        computeCost(result, total.write().count(), session.getOptions().generator().count()),
+        computeCost(
+            result,
+            Math.max(total.write().count(), total.check().count()),
+            session.getOptions().generator().count()),
         result.load().getFailures(),
         result.answers(),
         result.violations().getExamples(),
         failedLimits,
+        result.checkingTime().toMillis() / 1e3,
+        divideRounded(result.stealPercent(), 1),
+        result.stealPercent() <= MAX_STEAL_PERCENT,
         divideRounded(
             100.0 * Math.max(0, total.check().count() - missCount), total.check().count()),
         result.violations().getCount(),
@@ -154,15 +194,18 @@ public record PaymentsReport(
         timeline,
         nodeCounters,
         searchTrials,
-        rackFailure,
-        slowNodes,
         setup,
+        index,
+        scenarioFields,
         latency,
         cost,
         failures,
         answers,
         violations,
         failedLimits,
+        checkingSeconds,
+        stealPercent,
+        counts,
         timelyCheckPercent,
         violationCount,
         passed ? paymentsPerSecond : 0,
@@ -188,7 +231,7 @@ public record PaymentsReport(
     return total == null ? null : divideRounded(total, divisor);
   }
 
-  private static double divideRounded(double dividend, long divisor) {
+  static double divideRounded(double dividend, long divisor) {
     return Math.round(1000 * dividend / Math.max(1, divisor)) / 1000.0;
   }
 }

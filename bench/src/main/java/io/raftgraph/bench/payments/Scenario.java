@@ -1,16 +1,50 @@
 package io.raftgraph.bench.payments;
 
-import io.raftgraph.bench.cluster.SlowFault;
+import io.raftgraph.bench.cluster.BenchmarkSchema;
+import io.raftgraph.bench.load.Schedule;
+import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
-/** The faults of a run. Only {@link Steady} works with an external cluster. */
-public sealed interface Scenario {
+/** What happens during a run. Only {@link #STEADY} works with an external cluster. */
+public interface Scenario {
   /** No fault. */
-  record Steady() implements Scenario {}
+  Scenario STEADY = (_, _) -> _ -> Report.EMPTY;
 
-  /** See {@link RackRestart}. */
-  record RackOutage() implements Scenario {}
+  /** A named range of seconds of the measured period. */
+  record Phase(String name, int fromSecond, int toSecond) {}
 
-  /** See {@link SlowPeriod}. */
-  record SlowNode(List<SlowFault> faults) implements Scenario {}
+  /**
+   * What a scenario adds to the report.
+   *
+   * @param fields by their names in the report
+   * @param failedLimits if not null, they replace those of the latency limits
+   */
+  record Report(
+      Map<String, Object> fields, List<Phase> phases, @Nullable List<String> failedLimits) {
+    public static final Report EMPTY = new Report(Map.of(), List.of(), null);
+  }
+
+  /** Acts on the cluster during {@code run}. The result is applied once the run has ended. */
+  Function<PaymentRun.Result, Report> runScenario(BenchmarkSession session, PaymentRun run)
+      throws IOException, InterruptedException;
+
+  default Schedule createSchedule(int rate, Duration warmUp, Duration duration) {
+    return new Schedule(rate, warmUp, duration);
+  }
+
+  /** Returns the schema with which the data is loaded, if the run ends with {@code schema}. */
+  default BenchmarkSchema getInitialSchema(BenchmarkSchema schema) {
+    return schema;
+  }
+
+  default boolean needsNetworkFaults() {
+    return false;
+  }
+
+  /** Puts the cluster into the state in which the short, steady probes of a search run. */
+  default void prepareProbes(BenchmarkSession session) throws IOException, InterruptedException {}
 }

@@ -1,14 +1,18 @@
 package io.raftgraph.bench.payments;
 
+import io.raftgraph.bench.cluster.BenchmarkSchema;
 import io.raftgraph.bench.cluster.ClusterControl;
 import io.raftgraph.bench.load.Partition;
+import io.raftgraph.bench.load.PaymentPart;
 import io.raftgraph.bench.workload.Variant;
 import io.raftgraph.client.ClientBuilder;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /**
  * The cluster, data and clients of a {@link BenchmarkSession}.
  *
+ * @param separatesReads whether each traversal of a check is a request of its own
  * @param generator this process's share of the data set, the payments and the consumer sets
  * @param threadCount the generator's I/O threads; 0 selects a number from its cores
  * @param consumerSetCount the number of sets of consumers that each cover all shards
@@ -18,6 +22,9 @@ public record SessionOptions(
     long seed,
     double scale,
     Variant variant,
+    BenchmarkSchema schema,
+    Set<PaymentPart> parts,
+    boolean separatesReads,
     Partition generator,
     int threadCount,
     int consumerSetCount,
@@ -28,7 +35,11 @@ public record SessionOptions(
 
   /** A cluster that the session starts on this machine. {@code coresPerNode} 0 pins nothing. */
   public record Launched(
-      ClusterControl.Launcher launcher, int nodeCount, int shardCount, int coresPerNode)
+      ClusterControl.Launcher launcher,
+      int nodeCount,
+      int shardCount,
+      int coresPerNode,
+      int indexNodeCount)
       implements Cluster {}
 
   /** A running cluster, which {@code clientBuilders} connect to. */
@@ -39,5 +50,20 @@ public record SessionOptions(
       throw new IllegalArgumentException(
           "consumerSetCount and consumersPerSet must be at least 1: the checker needs every shard's stream");
     }
+  }
+
+  public SessionOptions withConsumers(int setCount, int countPerSet) {
+    return new SessionOptions(
+        cluster,
+        seed,
+        scale,
+        variant,
+        schema,
+        parts,
+        separatesReads,
+        generator,
+        threadCount,
+        setCount,
+        countPerSet);
   }
 }

@@ -6,7 +6,7 @@ import io.raftgraph.bench.cluster.ClusterStatuses;
 import io.raftgraph.bench.load.Schedule;
 import io.raftgraph.bench.payments.BenchmarkSession;
 import io.raftgraph.bench.payments.PaymentRun;
-import io.raftgraph.bench.payments.PaymentsReport.Period;
+import io.raftgraph.bench.payments.Period;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.Change;
 import io.raftgraph.protocol.v1.ErrorCode;

@@ -1,6 +1,6 @@
 package io.raftgraph.bench.reconnect;
 
-import io.raftgraph.bench.payments.PaymentsReport.Period;
+import io.raftgraph.bench.payments.Period;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -67,7 +67,9 @@ final class CatchUpTimeline {
       case FIRST_OPEN -> replicas.anyMatch(replica -> replica.getAppliedIndex() > 0);
       case ALL_OPEN -> replicas.allMatch(replica -> replica.getAppliedIndex() > 0);
       case CURRENT -> ClusterStatuses.isFullyReplicated(status);
-      case FULL_SERVICE -> countLeaderships(status) >= normalLeadershipCount;
+      case FULL_SERVICE ->
+          countLeaderships(status) >= normalLeadershipCount
+              && !ClusterStatuses.isBuildingIndex(status);
     };
   }
 

@@ -1,6 +1,6 @@
 package io.raftgraph.bench.repair;
 
-import io.raftgraph.bench.payments.PaymentsReport;
+import io.raftgraph.bench.payments.Period;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -57,8 +57,8 @@ public record RepairReport(
       long snapshotCount,
       double leaderByteShare,
       double liveP99Ratio,
-      PaymentsReport.Period before,
-      PaymentsReport.Period during,
+      Period before,
+      Period during,
       long violationCount,
       List<String> violations) {}
 }

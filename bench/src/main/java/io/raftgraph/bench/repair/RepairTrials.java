@@ -5,7 +5,7 @@ import io.raftgraph.bench.cluster.ClusterStatuses;
 import io.raftgraph.bench.load.Schedule;
 import io.raftgraph.bench.payments.BenchmarkSession;
 import io.raftgraph.bench.payments.PaymentRun;
-import io.raftgraph.bench.payments.PaymentsReport;
+import io.raftgraph.bench.payments.Period;
 import io.raftgraph.protocol.v1.MaintenanceServiceGrpc;
 import io.raftgraph.protocol.v1.NodeInfo;
 import io.raftgraph.protocol.v1.ReplicaDigest;
@@ -133,10 +133,8 @@ final class RepairTrials {
     PaymentRun.Result result = run.awaitResult();
 
     int restartSecond = (int) plan.steadyTime().toSeconds();
-    PaymentsReport.Period before =
-        PaymentsReport.Period.summarize(result, restartSecond * 2 / 3, restartSecond);
-    PaymentsReport.Period during =
-        PaymentsReport.Period.summarize(result, restartSecond, endSecond);
+    Period before = Period.summarize(result, restartSecond * 2 / 3, restartSecond);
+    Period during = Period.summarize(result, restartSecond, endSecond);
 
     double sentBytes = result.nodeCounters().getOrDefault("raftgraph.repair.sent.bytes", 0.0);
     double leaderBytes =

@@ -39,6 +39,9 @@ final class ReferenceGraph {
   private final Map<ListId, Map<String, Edge>> lists = new HashMap<>();
   private boolean truncated;
 
+  /** If false, the in halves appear only in {@link #changes}. */
+  boolean appliesInHalves = true;
+
   MutationResult applyMutation(Mutation mutation) {
     if (mutation.hasPutVertex()) {
       PutVertex put = mutation.getPutVertex();
@@ -179,8 +182,10 @@ final class ReferenceGraph {
     Edge edge = after == null ? before : after;
     getList(edge.getSource(), Direction.OUT, edge.getLabel())
         .compute(edge.getKey(), (_, _) -> after);
-    getList(edge.getTarget(), Direction.IN, edge.getLabel())
-        .compute(edge.getKey(), (_, _) -> after);
+    if (appliesInHalves) {
+      getList(edge.getTarget(), Direction.IN, edge.getLabel())
+          .compute(edge.getKey(), (_, _) -> after);
+    }
     Change.Builder change = Change.newBuilder().setEdge(edge.toBuilder().clearProperties());
     change.setOperation(
         after == null ? Change.Operation.DELETE_OUT_EDGE : Change.Operation.PUT_OUT_EDGE);

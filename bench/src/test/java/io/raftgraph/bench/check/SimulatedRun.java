@@ -32,6 +32,8 @@ import java.util.stream.IntStream;
  * after random delays.
  */
 final class SimulatedRun {
+  static final int SHARD_COUNT = 4;
+
   private record Event(int tick, Runnable action) {}
 
   final Violations violations = new Violations();
@@ -47,10 +49,16 @@ final class SimulatedRun {
   final Set<Integer> paymentsReportedAsRefused = new HashSet<>();
   int alteredAnswerCount;
 
+  /** Whether reads see the in halves of the payments. */
+  boolean showsInHalves = true;
+
+  /** The delay with which the stream delivers a change, or null if it does so after the run. */
+  Integer deliveryDelayTicks;
+
   private final Random random = new Random(7);
   private final ReferenceGraph graph = new ReferenceGraph();
   private final RequestEncoder encoder;
-  private final WriteHistory history = new WriteHistory();
+  private final WriteHistory history = new WriteHistory(SHARD_COUNT);
   private final List<Event> events = new ArrayList<>();
 
   SimulatedRun(Variant variant) {
@@ -60,9 +68,10 @@ final class SimulatedRun {
 
   AnswerChecker.Result runAndCheck(int paymentCount) {
     loadDataSet();
+    graph.appliesInHalves = showsInHalves;
     int firstChange = graph.changes.size();
     history.prepareRun(paymentCount, payment -> 2 * payment + 1);
-    AnswerLog answers = new AnswerLog(paymentCount, row -> row);
+    AnswerLog answers = new AnswerLog(paymentCount, row -> row, workload.getDataSet().getVariant());
     for (int payment = 0; payment < paymentCount; payment++) {
       scheduleWrite(payment);
       for (int queryIndex = 0; queryIndex < RiskCheck.QUERY_COUNT; queryIndex++) {
@@ -166,7 +175,11 @@ final class SimulatedRun {
     ChangeDecoder decoder = new ChangeDecoder(workload);
     for (Change change : changes) {
       decoder.decodeChange(change.toByteArray(), 0, change.getSerializedSize());
-      history.recordChange(decoder, change.getSequence(), Integer.MAX_VALUE, violations);
+      int tick =
+          deliveryDelayTicks == null
+              ? Integer.MAX_VALUE
+              : 2 * decoder.getPayment() + maxDelayTicks + deliveryDelayTicks;
+      history.recordChange(decoder, change.getSequence(), tick, violations);
     }
   }
 }

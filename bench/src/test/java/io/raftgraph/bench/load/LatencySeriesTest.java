@@ -27,6 +27,7 @@ class LatencySeriesTest {
 
     assertThat(series.summarizeAll().count()).isEqualTo(3000);
     assertThat(series.getMissCount()).isEqualTo(950);
+    assertThat(series.countSuccesses(0, 3)).isEqualTo(3000);
     assertThat(series.summarizeSeconds(1, 2).p50Ms()).isBetween(499.0, 506.0);
     assertThat(series.summarizeSeconds(2, 3).maxMs()).isBetween(1.0, 1.01);
   }
@@ -38,5 +39,6 @@ class LatencySeriesTest {
     series.recordLatency(intendedNs, intendedNs + 1, false);
 
     assertThat(series.getMissCount()).isEqualTo(1);
+    assertThat(series.countSuccesses(0, 3)).isZero();
   }
 }

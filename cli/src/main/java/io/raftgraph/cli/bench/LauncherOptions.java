@@ -9,6 +9,7 @@ import io.raftgraph.cli.cluster.NodeProgram;
 import io.raftgraph.cli.cluster.PortRange;
 import io.raftgraph.cli.common.ClientCredentials;
 import io.raftgraph.cli.security.LoopbackSecurity;
+import io.raftgraph.engine.index.IndexSettings;
 import io.raftgraph.server.config.ServerSettings;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -70,6 +71,7 @@ public final class LauncherOptions implements ClusterControl.Launcher {
         new ClusterOptions()
             .setNodeCount(shape.nodeCount())
             .setShardCount(shape.shardCount())
+            .setIndexNodeCount(shape.indexNodeCount())
             .setBasePort(basePort == null ? ports.getBasePort() : basePort)
             .setCredentials(
                 settings.containsKey(ServerSettings.TLS_CERTIFICATE.key())
@@ -102,5 +104,11 @@ public final class LauncherOptions implements ClusterControl.Launcher {
       ports.close();
       throw failure;
     }
+  }
+
+  /** Returns false if the nodes run a release without the traversal index. */
+  public boolean supportsIndex() {
+    return serverHome == null
+        || NodeProgram.hasSetting(serverHome, IndexSettings.IS_INDEX_NODE.key());
   }
 }

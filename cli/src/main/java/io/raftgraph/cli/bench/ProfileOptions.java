@@ -1,6 +1,9 @@
 package io.raftgraph.cli.bench;
 
+import io.raftgraph.bench.cluster.BenchmarkSchema;
+import io.raftgraph.bench.cluster.ClusterShape;
 import io.raftgraph.bench.load.Partition;
+import io.raftgraph.bench.load.PaymentPart;
 import io.raftgraph.bench.payments.Profile;
 import io.raftgraph.bench.payments.SessionOptions;
 import io.raftgraph.bench.workload.DataSet;
@@ -9,6 +12,7 @@ import io.raftgraph.cli.cluster.ClusterOptions;
 import io.raftgraph.cli.common.CredentialOptions;
 import io.raftgraph.server.config.HostPort;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
@@ -64,10 +68,34 @@ public final class ProfileOptions {
 
   @Option(
       names = "--variant",
-      paramLabel = "production|full-fanout",
+      paramLabel = "production|relaxed|full-fanout",
       description =
-          "production: UUIDs, filters, request ids, TLS and 60 clients. full-fanout: every consumer follows all shards.")
+          "production: UUIDs, filters, request ids, TLS and 60 clients. relaxed: the same with FOLLOWER reads and wait_for: SOURCE. full-fanout: every consumer follows all shards.")
   @Nullable String variant;
+
+  @Option(
+      names = "--schema",
+      paramLabel = "index|index-paid|types|none",
+      description =
+          "index: property types and a traversal index. index-paid: with the paid edges in it. Default: index, or none if --server-home has no index.")
+  @Nullable String schemaName;
+
+  @Option(
+      names = "--index-nodes",
+      paramLabel = "N",
+      description = "The nodes that hold the index. Default: one per rack.")
+  @Nullable Integer indexNodeCount;
+
+  @Option(
+      names = "--separate-reads",
+      description = "Sends each traversal of a risk check as a request of its own.")
+  boolean separatesReads;
+
+  @Option(
+      names = "--only",
+      paramLabel = "writes|checks",
+      description = "Sends only this part of each payment.")
+  @Nullable PaymentPart onlyPart;
 
   @Option(
       names = "--address",
@@ -107,10 +135,15 @@ public final class ProfileOptions {
         generatorCount == 1 || (usesExternalCluster() && seed != null),
         "--generators requires --address and --seed");
     boolean isFullFanout = "full-fanout".equals(variant);
-    boolean isProduction = "production".equals(variant);
-    output.requireUsage(
-        variant == null || isFullFanout || isProduction,
-        "--variant must be production or full-fanout");
+    Variant workloadVariant =
+        switch (variant) {
+          case null -> Variant.STANDARD;
+          case "full-fanout" -> Variant.STANDARD;
+          case "production" -> Variant.PRODUCTION;
+          case "relaxed" -> Variant.RELAXED;
+          default ->
+              throw output.createUsageError("--variant must be production, relaxed or full-fanout");
+        };
     output.requireUsage(consumerCount >= 1, "--consumers must be at least 1");
     output.requireUsage(
         generatorIndex >= 0 && generatorIndex < generatorCount,
@@ -120,18 +153,36 @@ public final class ProfileOptions {
         dataScale >= DataSet.MIN_SCALE && dataScale <= DataSet.MAX_SCALE,
         "--scale must be from %.5f to %.0f".formatted(DataSet.MIN_SCALE, DataSet.MAX_SCALE));
     int setCount = isFullFanout ? consumerCount : Math.min(CONSUMER_SET_COUNT, consumerCount);
+    BenchmarkSchema schema = selectSchema(output);
     return new SessionOptions(
-        createCluster(output),
+        createCluster(schema, output),
         seed != null ? seed : ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE),
         dataScale,
-        isProduction ? Variant.PRODUCTION : Variant.STANDARD,
+        workloadVariant,
+        schema,
+        onlyPart == null ? EnumSet.allOf(PaymentPart.class) : EnumSet.of(onlyPart),
+        separatesReads,
         new Partition(generatorIndex, generatorCount),
         threadCount,
         setCount,
         Math.ceilDiv(consumerCount, setCount));
   }
 
-  private SessionOptions.Cluster createCluster(ReportOptions output) {
+  private BenchmarkSchema selectSchema(ReportOptions output) {
+    return switch (schemaName) {
+      case null -> launcher.supportsIndex() ? BenchmarkSchema.INDEX : BenchmarkSchema.NONE;
+      case "index" -> BenchmarkSchema.INDEX;
+      case "index-paid" -> BenchmarkSchema.INDEX_PAID;
+      case "types" -> BenchmarkSchema.TYPES;
+      case "none" -> BenchmarkSchema.NONE;
+      default -> throw output.createUsageError("--schema must be index, index-paid, types or none");
+    };
+  }
+
+  private SessionOptions.Cluster createCluster(BenchmarkSchema schema, ReportOptions output) {
+    output.requireUsage(
+        indexNodeCount == null || (schema.hasIndex() && !usesExternalCluster()),
+        "--index-nodes needs a --schema with an index, and excludes --address");
     if (usesExternalCluster()) {
       List<String> targets = addresses.stream().map(HostPort::toString).toList();
       return new SessionOptions.External(
@@ -142,10 +193,15 @@ public final class ProfileOptions {
     output.requireUsage(
         nodes >= 3 && shardCount >= 1 && cores >= 0,
         "--nodes must be at least 3, --shards at least 1 and --cores at least 0");
+    int indexNodes =
+        Objects.requireNonNullElse(indexNodeCount, schema.hasIndex() ? ClusterShape.RACK_COUNT : 0);
+    output.requireUsage(
+        indexNodes >= 0 && indexNodes <= nodes, "--index-nodes must be from 0 to --nodes");
     return new SessionOptions.Launched(
         shape -> launcher.startCluster(shape, credentials.loadCredentials()),
         nodes,
         shardCount,
-        cores);
+        cores,
+        indexNodes);
   }
 }

@@ -66,16 +66,7 @@ final class ReconnectCommand implements Callable<Integer> {
         RetentionSettings.TIME.key(), ReconnectBenchmark.getRetention(duration).toMillis() + "ms");
     SessionOptions options = profile.createSessionOptions(output);
     // One more consumer records the changes for the answer checker.
-    SessionOptions liveOptions =
-        new SessionOptions(
-            options.cluster(),
-            options.seed(),
-            options.scale(),
-            options.variant(),
-            options.generator(),
-            options.threadCount(),
-            1,
-            1);
+    SessionOptions liveOptions = options.withConsumers(1, 1);
     try (BenchmarkSession session = new BenchmarkSession(liveOptions, output::printProgress)) {
       session.loadDataSet();
       ReconnectReport report =

@@ -10,6 +10,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.ParameterException;
 
 /** Prints a benchmark's progress and report. */
 public final class ReportOptions {
@@ -48,6 +49,10 @@ public final class ReportOptions {
     if (!condition) {
       throw output.createUsageError(message);
     }
+  }
+
+  ParameterException createUsageError(String message) {
+    return output.createUsageError(message);
   }
 
   private void printField(String indentation, String name, JsonNode value) {

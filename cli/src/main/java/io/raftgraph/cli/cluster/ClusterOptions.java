@@ -15,6 +15,7 @@ public final class ClusterOptions {
   int nodeCount = 3;
   int shardCount = DEFAULT_SHARD_COUNT;
   int rackCount = 3;
+  int indexNodeCount;
   OptionalInt replicaCount = OptionalInt.empty();
   int basePort = 7400;
   boolean isDetached;
@@ -43,6 +44,12 @@ public final class ClusterOptions {
   /** Sets the number of racks. Nodes are assigned to rack-1, rack-2, ... in round robin. */
   public ClusterOptions setRackCount(int rackCount) {
     this.rackCount = rackCount;
+    return this;
+  }
+
+  /** Gives the first {@code indexNodeCount} nodes a traversal index. The default is 0. */
+  public ClusterOptions setIndexNodeCount(int indexNodeCount) {
+    this.indexNodeCount = indexNodeCount;
     return this;
   }
 

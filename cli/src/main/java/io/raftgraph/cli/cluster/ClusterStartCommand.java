@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -38,6 +39,13 @@ final class ClusterStartCommand implements Runnable {
       paramLabel = "N",
       description = "Replicas per shard. Default: 3, or --nodes if that is lower.")
   @Nullable Integer replicaCount;
+
+  @Option(
+      names = "--index-nodes",
+      paramLabel = "N",
+      description =
+          "The nodes that hold a traversal index, if the schema declares one. Default: one per rack.")
+  @Nullable Integer indexNodeCount;
 
   @Option(
       names = "--base-port",
@@ -104,6 +112,11 @@ final class ClusterStartCommand implements Runnable {
         basePort,
         MAX_PORT - NodeLayout.getPeerPort(0, options.nodeCount),
         options::setBasePort);
+    if (indexNodeCount != null && (indexNodeCount < 0 || indexNodeCount > options.nodeCount)) {
+      throw output.createUsageError(
+          "--index-nodes must be from 0 to " + options.nodeCount + ", but is " + indexNodeCount);
+    }
+    options.setIndexNodeCount(Objects.requireNonNullElse(indexNodeCount, options.rackCount));
     settings.forEach(options::putSetting);
     return LocalCluster.create(selection.directory, options);
   }
@@ -114,12 +127,13 @@ final class ClusterStartCommand implements Runnable {
         || shardCount != null
         || rackCount != null
         || replicaCount != null
+        || indexNodeCount != null
         || basePort != null
         || !jvmOptions.isEmpty()) {
       output
           .getErrorWriter()
           .println(
-              "warning: the cluster exists, so it keeps its nodes, shards, racks, replicas, ports and JVM options");
+              "warning: the cluster exists, so it keeps its nodes, shards, racks, replicas, index nodes, ports and JVM options");
     }
     List<Integer> nodeIds = selection.getNodeIds(cluster);
     if (!settings.isEmpty()) {

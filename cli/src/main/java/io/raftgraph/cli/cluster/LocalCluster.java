@@ -3,6 +3,7 @@ package io.raftgraph.cli.cluster;
 import io.raftgraph.cli.common.ClientCredentials;
 import io.raftgraph.cli.common.CommandException;
 import io.raftgraph.client.ClientBuilder;
+import io.raftgraph.engine.index.IndexSettings;
 import io.raftgraph.engine.metadata.MetadataImage;
 import io.raftgraph.protocol.v1.NodeInfo;
 import io.raftgraph.server.config.ConfigFile;
@@ -238,11 +239,12 @@ public final class LocalCluster {
 
   /**
    * Starts a node with the next id and an empty disk. It joins once an administrator has added it
-   * to the cluster map. Its settings are those of node 1 with {@code overrides}.
+   * to the cluster map. Its settings are those of node 1, without an index, and {@code overrides}.
    */
   public synchronized LocalNode launchSpareNode(String rack, Map<String, String> overrides) {
     int id = getNodes().size() + 1;
     Map<String, String> settings = ConfigFile.read(getConfigFile(1));
+    settings.remove(IndexSettings.IS_INDEX_NODE.key());
     settings.putAll(NodeLayout.createIdentitySettings(file.basePort(), id, rack));
     settings.putAll(overrides);
     configureNode(id, settings, "");
@@ -287,11 +289,24 @@ public final class LocalCluster {
     int replicaCount =
         options.replicaCount.orElse(
             Math.min(ClusterOptions.DEFAULT_REPLICA_COUNT, options.nodeCount));
-    ClusterInitializer.createCluster(
-        createClientBuilder().setTimeout(CALL_TIMEOUT),
-        getGrpcAddresses(),
-        options.shardCount,
-        replicaCount);
+    Path home = program.home();
+    if (home == null) {
+      ClusterInitializer.createCluster(
+          createClientBuilder().setTimeout(CALL_TIMEOUT),
+          getGrpcAddresses(),
+          options.shardCount,
+          replicaCount);
+    } else {
+      // The requests that create a cluster differ between releases.
+      NodeProgram.runCommand(
+          home,
+          credentials,
+          "admin",
+          "init",
+          "--address=" + String.join(",", getGrpcAddresses()),
+          "--shards=" + options.shardCount,
+          "--replicas=" + replicaCount);
+    }
     awaitNode(
         1,
         "report a complete cluster",

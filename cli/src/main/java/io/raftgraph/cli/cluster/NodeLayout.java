@@ -2,6 +2,7 @@ package io.raftgraph.cli.cluster;
 
 import com.sun.management.OperatingSystemMXBean;
 import io.raftgraph.cli.common.CommandException;
+import io.raftgraph.engine.index.IndexSettings;
 import io.raftgraph.server.config.ServerSettings;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -58,6 +59,9 @@ public final class NodeLayout {
       settings.put(
           ServerSettings.EVENT_LOOPS.key(),
           Integer.toString(Math.clamp(coreCount, 1, MAX_EVENT_LOOPS)));
+    }
+    if (nodeId <= options.indexNodeCount) {
+      settings.put(IndexSettings.IS_INDEX_NODE.key(), "true");
     }
     settings.putAll(options.getSettings(nodeId));
     return settings;

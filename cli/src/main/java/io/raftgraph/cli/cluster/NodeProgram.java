@@ -3,14 +3,17 @@ package io.raftgraph.cli.cluster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import io.raftgraph.cli.common.ClientCredentials;
 import io.raftgraph.cli.common.CommandException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -35,7 +38,7 @@ public record NodeProgram(
     if (dropsPrivileges && "root".equals(System.getProperty("user.name"))) {
       Collections.addAll(command, "setpriv", "--bounding-set=-all", "--inh-caps=-all");
     }
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add(getJavaPath());
     try (InputStream options =
         home == null
             ? requireNonNull(NodeProgram.class.getResourceAsStream("/jvm.options"))
@@ -51,6 +54,49 @@ public record NodeProgram(
             : Optional.of(findLibraries(home).resolve("server.jsa")).filter(Files::exists);
     archive.ifPresent(file -> command.add("-XX:SharedArchiveFile=" + file));
     return command;
+  }
+
+  /** Returns whether the release in {@code home} has the setting {@code key}. */
+  public static boolean hasSetting(Path home, String key) {
+    return runCommand(home, ClientCredentials.NONE, "settings").contains("\n" + key + ":");
+  }
+
+  /** Runs a command of the release in {@code home}, and returns its output. */
+  static String runCommand(Path home, ClientCredentials credentials, String... arguments) {
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                getJavaPath(),
+                "--enable-native-access=ALL-UNNAMED",
+                "--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED",
+                "--sun-misc-unsafe-memory-access=allow",
+                "-cp",
+                findLibraries(home) + "/*",
+                "io.raftgraph.cli.Main"));
+    Collections.addAll(command, arguments);
+    ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
+    builder.environment().compute("RAFTGRAPH_TOKEN", (_, _) -> credentials.token());
+    builder
+        .environment()
+        .compute(
+            "RAFTGRAPH_CA_CERTIFICATE",
+            (_, _) -> Objects.toString(credentials.caCertificate(), null));
+    try {
+      Process process = builder.start();
+      String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+      if (process.onExit().join().exitValue() != 0) {
+        throw new CommandException(
+            "'raftgraph %s' of %s failed: %s"
+                .formatted(String.join(" ", arguments), home, output.strip()));
+      }
+      return output;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static String getJavaPath() {
+    return Path.of(System.getProperty("java.home"), "bin", "java").toString();
   }
 
   String getClassPath() {

@@ -1,6 +1,7 @@
 package io.raftgraph.comparisons.harness;
 
 import io.raftgraph.bench.cluster.CpuPlan;
+import io.raftgraph.bench.cluster.CpuTimes;
 import io.raftgraph.bench.load.RateSearch;
 import io.raftgraph.bench.load.Schedule;
 import io.raftgraph.bench.payments.Profile;

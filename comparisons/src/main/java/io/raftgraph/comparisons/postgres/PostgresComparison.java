@@ -1,12 +1,16 @@
 package io.raftgraph.comparisons.postgres;
 
+import io.raftgraph.bench.cluster.BenchmarkSchema;
+import io.raftgraph.bench.cluster.ClusterShape;
 import io.raftgraph.bench.cluster.CpuPlan;
 import io.raftgraph.bench.load.Partition;
 import io.raftgraph.bench.load.PaymentLoad;
+import io.raftgraph.bench.load.PaymentPart;
 import io.raftgraph.bench.payments.BenchmarkSession;
 import io.raftgraph.bench.payments.PaymentRun;
 import io.raftgraph.bench.payments.PaymentsReport;
 import io.raftgraph.bench.payments.Profile;
+import io.raftgraph.bench.payments.Scenario;
 import io.raftgraph.bench.payments.SessionOptions;
 import io.raftgraph.bench.workload.DataSet;
 import io.raftgraph.bench.workload.Variant;
@@ -16,8 +20,8 @@ import io.raftgraph.comparisons.harness.ComparisonOptions;
 import io.raftgraph.comparisons.harness.VertexStore;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.EnumSet;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -43,6 +47,9 @@ public final class PostgresComparison implements Callable<Integer> {
 
   @Option(names = "--variant", description = "The workload: ${COMPLETION-CANDIDATES}.")
   Variant variant = Variant.STANDARD;
+
+  @Option(names = "--schema", description = "raftgraph's schema: ${COMPLETION-CANDIDATES}.")
+  BenchmarkSchema indexSchema = BenchmarkSchema.INDEX;
 
   @Option(
       names = "--postgresql-set",
@@ -95,16 +102,21 @@ public final class PostgresComparison implements Callable<Integer> {
         options.serverCoreCount >= MIN_CORES_PER_NODE * Profile.BOX.nodeCount
             ? Profile.BOX.nodeCount
             : ComparisonOptions.NODE_COUNT;
+    BenchmarkSchema schema = options.launcher.supportsIndex() ? indexSchema : BenchmarkSchema.NONE;
     SessionOptions sessionOptions =
         new SessionOptions(
             new SessionOptions.Launched(
                 options.launcher,
                 nodeCount,
                 ClusterOptions.DEFAULT_SHARD_COUNT,
-                options.serverCoreCount / nodeCount),
+                options.serverCoreCount / nodeCount,
+                schema.hasIndex() ? ClusterShape.RACK_COUNT : 0),
             options.seed,
             options.scale,
             variant,
+            schema,
+            EnumSet.allOf(PaymentPart.class),
+            false,
             Partition.WHOLE,
             2 * options.threadCount - 1,
             VertexStore.Watchable.CONSUMER_SET_COUNT,
@@ -122,7 +134,7 @@ public final class PostgresComparison implements Callable<Integer> {
                   "raftgraph violated its promises: " + result.violations().getExamples());
             }
             printTrial("raftgraph", schedule.getRate(), result.load());
-            return PaymentsReport.create(session, run.getSchedule(), result, null, List.of())
+            return PaymentsReport.create(session, run.getSchedule(), result, Scenario.Report.EMPTY)
                 .passed();
           });
     }

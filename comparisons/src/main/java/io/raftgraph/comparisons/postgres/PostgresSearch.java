@@ -3,11 +3,13 @@ package io.raftgraph.comparisons.postgres;
 import io.raftgraph.bench.check.WriteHistory;
 import io.raftgraph.bench.load.Partition;
 import io.raftgraph.bench.load.PaymentLoad;
+import io.raftgraph.bench.load.PaymentPart;
 import io.raftgraph.bench.load.Schedule;
 import io.raftgraph.bench.workload.Workload;
 import io.raftgraph.comparisons.harness.ComparisonOptions;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -24,7 +26,7 @@ final class PostgresSearch {
   private final ComparisonOptions options;
   private final int coresPerThread;
   private final List<PostgresTarget> targets;
-  private final WriteHistory history = new WriteHistory();
+  private final WriteHistory history = new WriteHistory(1);
 
   /** {@code commitDelayUs} is how long a WAL flush waits for further commits. */
   private record WritePath(int connectionsPerCore, int commitDelayUs) {}
@@ -108,7 +110,14 @@ final class PostgresSearch {
 
   private PaymentLoad runLoad(Schedule schedule, boolean stopsOnFailure)
       throws InterruptedException {
-    PaymentLoad load = new PaymentLoad(workload, schedule, Partition.WHOLE, Duration.ZERO, history);
+    PaymentLoad load =
+        new PaymentLoad(
+            workload,
+            schedule,
+            Partition.WHOLE,
+            EnumSet.allOf(PaymentPart.class),
+            Duration.ZERO,
+            history);
     schedule.startClock(Duration.ZERO);
     load.start(targets);
     load.getDriver().awaitCompletion(() -> stopsOnFailure && !load.listFailedLimits(0).isEmpty());

@@ -92,7 +92,13 @@ final class PostgresTarget implements PaymentTarget {
   }
 
   @Override
-  public void sendQuery(RiskCheck check, int queryIndex, Callback callback) {
+  public void sendCheck(RiskCheck check, Callback callback) {
+    for (int queryIndex = 0; queryIndex < RiskCheck.QUERY_COUNT; queryIndex++) {
+      sendQuery(check, queryIndex, callback);
+    }
+  }
+
+  private void sendQuery(RiskCheck check, int queryIndex, Callback callback) {
     RiskQuery query = check.getQuery(queryIndex);
     Tuple parameters =
         switch (query) {

@@ -33,20 +33,18 @@ final class QueryVerifier implements PaymentTarget.Callback {
     CountDownLatch pendingAnswers = new CountDownLatch(answerCount);
     // Each answer is recorded as complete and as truncated, and exactly one of the two must be
     // right.
-    AnswerLog log = new AnswerLog(2 * CHECK_COUNT, row -> row / 2);
-    for (int i = 0; i < answerCount; i++) {
-      QueryVerifier verifier = new QueryVerifier(log, i / RiskCheck.QUERY_COUNT, pendingAnswers);
-      int queryIndex = i % RiskCheck.QUERY_COUNT;
+    AnswerLog log =
+        new AnswerLog(2 * CHECK_COUNT, row -> row / 2, workload.getDataSet().getVariant());
+    for (int payment = 0; payment < CHECK_COUNT; payment++) {
+      QueryVerifier verifier = new QueryVerifier(log, payment, pendingAnswers);
       target
           .getExecutor()
-          .execute(
-              () ->
-                  target.sendQuery(workload.getRiskCheck(verifier.payment), queryIndex, verifier));
+          .execute(() -> target.sendCheck(workload.getRiskCheck(verifier.payment), verifier));
     }
     pendingAnswers.await();
     long correctCount =
         new AnswerChecker(
-                workload, new WriteHistory(), AnswerChecker.DEFAULT_STEP_BUDGET, new Violations())
+                workload, new WriteHistory(1), AnswerChecker.DEFAULT_STEP_BUDGET, new Violations())
             .checkAnswers(log)
             .correctCount();
     if (correctCount != answerCount) {

@@ -56,6 +56,21 @@ class BenchmarkCommandsIT {
   }
 
   @Test
+  void relaxedPaymentsAreCheckedAcrossABurst() throws IOException {
+    JsonNode report =
+        new ObjectMapper()
+            .readTree(
+                runCommand(
+                    "bench payments --rate 50 --warm-up 0s --duration 5s --variant relaxed --scenario overload --burst-duration 1s"
+                        + TINY_OPTIONS,
+                    0));
+
+    assertThat(report.get("violation_count").asInt()).isZero();
+    assertThat(report.at("/overload/latency/write/count").asInt()).isEqualTo(150);
+    assertThat(report.at("/setup/schema").asText()).contains("traversal_index");
+  }
+
+  @Test
   void paymentsRefuseAClusterWithUnrecordedWrites(@TempDir Path directory) throws IOException {
     try (TestCluster cluster = TestCluster.start(directory.resolve("cluster"))) {
       String command =

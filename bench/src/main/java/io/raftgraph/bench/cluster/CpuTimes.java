@@ -1,17 +1,29 @@
-package io.raftgraph.comparisons.harness;
+package io.raftgraph.bench.cluster;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 
 /** The time of all CPUs since boot, and the part of it that the hypervisor withheld. */
-record CpuTimes(long totalTicks, long stealTicks) {
+public record CpuTimes(long totalTicks, long stealTicks) {
   /** The columns of {@code /proc/stat} up to steal. The later ones are parts of earlier ones. */
   private static final int COLUMN_COUNT = 8;
 
-  static CpuTimes readTimes() throws IOException {
-    String line = Files.readAllLines(Path.of("/proc/stat")).getFirst();
+  private static final Path FILE = Path.of("/proc/stat");
+
+  /** Returns zeros on a system other than Linux. */
+  public static CpuTimes readTimes() {
+    if (Files.notExists(FILE)) {
+      return new CpuTimes(0, 0);
+    }
+    String line;
+    try {
+      line = Files.readAllLines(FILE).getFirst();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
     long[] ticks =
         Arrays.stream(line.split(" +", -1))
             .skip(1)
@@ -21,7 +33,7 @@ record CpuTimes(long totalTicks, long stealTicks) {
     return new CpuTimes(Arrays.stream(ticks).sum(), ticks[COLUMN_COUNT - 1]);
   }
 
-  double getStealPercentSince(CpuTimes start) {
+  public double getStealPercentSince(CpuTimes start) {
     return 100.0 * (stealTicks - start.stealTicks) / Math.max(1, totalTicks - start.totalTicks);
   }
 }
