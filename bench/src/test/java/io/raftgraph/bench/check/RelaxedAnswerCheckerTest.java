@@ -61,6 +61,7 @@ class RelaxedAnswerCheckerTest extends ProductionAnswerCheckerTest {
   void acceptsAMissingInHalfOfAnAcknowledgedEdgeUnlikeProduction() {
     SimulatedRun production = new SimulatedRun(Variant.PRODUCTION);
     production.showsInHalves = false;
+    run.deliveryDelayTicks = null;
     run.showsInHalves = false;
 
     assertThat(production.runAndCheck(PAYMENT_COUNT).wrongCount()).isPositive();
@@ -70,7 +71,6 @@ class RelaxedAnswerCheckerTest extends ProductionAnswerCheckerTest {
   @Test
   void rejectsAMissingInHalfThatTheStreamHasDelivered() {
     run.showsInHalves = false;
-    run.deliveryDelayTicks = 10;
 
     assertThat(run.runAndCheck(PAYMENT_COUNT).wrongCount()).isPositive();
   }

@@ -63,6 +63,8 @@ final class SimulatedRun {
 
   SimulatedRun(Variant variant) {
     workload = new Workload(new DataSet(42, 0.00001, variant));
+    // With wait_for: SOURCE, only the stream shows when an in half was saved.
+    deliveryDelayTicks = variant.isRelaxed() ? Integer.valueOf(0) : null;
     encoder = new RequestEncoder(workload.getDataSet().getKeys());
   }
 

@@ -3,6 +3,7 @@ package io.raftgraph.client.stream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.ResumeToken;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.StreamBatch;
 import io.raftgraph.protocol.v1.SubscribeRequest;
@@ -118,10 +119,7 @@ final class ShardSubscription {
     hasTimedOut = false;
     awaitsFirstBatch = true;
     SubscribeRequest.Builder request =
-        context.options().template().toBuilder()
-            .setShard(shard)
-            .setEpoch(epoch)
-            .setExplicitRelease(true);
+        context.options().template().toBuilder().setShard(shard).setEpoch(epoch);
     String token = dispatcher.getBatchToken();
     if (token != null) {
       request.setToken(token);
@@ -129,13 +127,22 @@ final class ShardSubscription {
       start.applyTo(request);
     }
     try {
-
+      request.setExplicitRelease(mayHoldSnapshot(token));
       call = context.calls().getCall(context, nodeId);
       subscriptionId = call.openSubscription(this, request.build(), WINDOW_BYTES);
       unreturnedCreditBytes = 0;
     } catch (RuntimeException e) {
       context.onFailure().accept(e);
     }
+  }
+
+  /** Other streams omit {@code explicit_release}, which a node of release 0.3.0 refuses. */
+  private boolean mayHoldSnapshot(@Nullable String token) {
+    if (token == null) {
+      return start == null || !start.isLatest();
+    }
+    ResumeToken position = ResumeToken.decode(token);
+    return position.isInSnapshot() || position.catchUpPinId() != 0;
   }
 
   /** Stops because the shard has a newer owner in the consumer group. */
