@@ -91,6 +91,12 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has used 80% of its disk or graph memory"}
 
+      - alert: TraversalIndexUnavailable
+        expr: raftgraph_index_building > 0 or raftgraph_index_memory_ratio > 0.9
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "The traversal index of {{ $labels.instance }} is not ready, or nearly out of memory"}
+
       - alert: CertificateExpiring
         expr: raftgraph_certificate_expiry_seconds < 30 * 86400
         labels: {severity: warning}

@@ -2,6 +2,8 @@ package io.raftgraph.engine;
 
 import io.raftgraph.engine.background.BackgroundScheduler;
 import io.raftgraph.engine.clock.ClusterClock;
+import io.raftgraph.engine.index.IndexReads;
+import io.raftgraph.engine.index.IndexService;
 import io.raftgraph.engine.index.IndexSettings;
 import io.raftgraph.engine.lifecycle.EdgeExpiry;
 import io.raftgraph.engine.lifecycle.EdgeSearchPage;
@@ -74,6 +76,7 @@ public final class Engine implements AutoCloseable {
   private final NodeReplicas replicas;
   private final ClusterClock clock;
   private final ControlPlane controlPlane;
+  private final IndexService indexService;
   private final List<StreamService> streamsByLoop;
 
   private Engine(
@@ -105,8 +108,16 @@ public final class Engine implements AutoCloseable {
             RepairService.install(node, replicas, scheduler, diskSpace));
     Function<EngineLoop, ClusterCapacity> getCapacity =
         loop -> retentionByLoop.get(loop.getIndex()).getCapacity();
-    Queries.install(node, replicas);
     Schemas schemas = new Schemas(node, controlPlane.getStore(node.getControlLoop()), scheduler);
+    indexService =
+        new IndexService(
+            node,
+            replicas,
+            scheduler,
+            schemas::getIndexLayout,
+            loop -> retentionByLoop.get(loop.getIndex()).getPolicies().getPolicy().getTimeMs(),
+            diskSpace::measureSpareBytes);
+    Queries.install(node, replicas);
     MemoryLimit memoryLimit = new MemoryLimit(node);
     for (EngineLoop loop : node.getLoops()) {
       Replicas loopReplicas = replicas.get(loop);
@@ -194,6 +205,10 @@ public final class Engine implements AutoCloseable {
     return streamsByLoop.get(loop.getIndex());
   }
 
+  public IndexReads getIndexReads(EngineLoop loop) {
+    return indexService.getReads(loop);
+  }
+
   public NodeStorage getStorage() {
     return replicas.getStorage();
   }
@@ -221,6 +236,7 @@ public final class Engine implements AutoCloseable {
   /** Frees files and memory, and writes nothing. The loops and the WAL writer must have stopped. */
   @Override
   public void close() {
+    indexService.close();
     replicas.close();
   }
 

@@ -7,12 +7,14 @@ import io.raftgraph.protocol.v1.RepairProgress;
 import io.raftgraph.protocol.v1.ReplicaStatus;
 import io.raftgraph.protocol.v1.ShardStatus;
 import io.raftgraph.protocol.v1.StatusResponse;
+import io.raftgraph.protocol.v1.TraversalIndexStatus;
 import java.util.List;
 import java.util.stream.Collectors;
 
 /** Formats a cluster's status for a terminal, with its problems first. */
 final class StatusFormatter {
   private static final String NODE_ROW = "%-5s %-12s %-24s %-12s %8s %8s %12s%n";
+  private static final String INDEX_ROW = "%-5s %-13s %-11s %-17s %s%n";
   private static final String SHARD_ROW = "%-9s %s%n";
 
   private StatusFormatter() {}
@@ -36,6 +38,21 @@ final class StatusFormatter {
         NODE_ROW.formatted(
             "NODE", "RACK", "ADDRESS", "STATE", "REPLICAS", "LEADERS", "LAG ENTRIES"));
     status.getNodesList().forEach(node -> text.append(formatNode(node, status)));
+
+    String indexRows =
+        status.getNodesList().stream()
+            .filter(
+                node ->
+                    node.getTraversalIndex().getState() != TraversalIndexStatus.State.UNDECLARED)
+            .map(
+                node ->
+                    formatIndex(node.getId(), node.getTraversalIndex(), status.getShardsCount()))
+            .collect(Collectors.joining());
+    if (!indexRows.isEmpty()) {
+      text.append('\n')
+          .append(INDEX_ROW.formatted("NODE", "INDEX", "SHARDS", "MEMORY MIB", "LAG MS"))
+          .append(indexRows);
+    }
 
     StringBuilder shardRows = new StringBuilder();
     for (ShardStatus shard : status.getShardsList()) {
@@ -69,6 +86,17 @@ final class StatusFormatter {
         node.getReachable()
             ? replicas.stream().mapToLong(ReplicaStatus::getLagEntries).sum()
             : "-");
+  }
+
+  private static String formatIndex(int nodeId, TraversalIndexStatus index, int shardCount) {
+    return INDEX_ROW.formatted(
+        nodeId,
+        index.getState(),
+        index.getReadyShardCount() + " of " + shardCount,
+        Math.ceilDiv(index.getMemoryBytes(), 1 << 20)
+            + " of "
+            + Math.ceilDiv(index.getMemoryLimitBytes(), 1 << 20),
+        index.getLagMs());
   }
 
   private static String formatReplicas(ShardStatus shard) {

@@ -11,10 +11,14 @@ public final class IndexSettings {
           "node.traversal_index",
           false,
           "Whether this node holds the traversal index that the schema declares. Set it on one node per rack.");
+  public static final Setting<Boolean> HOLDS_REPLICAS =
+      Setting.ofBoolean(
+          "node.holds_replicas",
+          true,
+          "Whether the cluster places replicas on this node. false makes a dedicated index node. The cluster map records it when the node joins.");
   public static final Setting<Long> MEMORY_SIZE =
-      Setting.ofSize(
+      Setting.ofMemorySize(
               "index.memory.size",
-              "16GiB",
               "The most native memory of the traversal index. A node whose index needs more drops it, and reads the shards.")
           .requirePositive();
   public static final Setting<Long> BUILD_RATE =
@@ -23,6 +27,12 @@ public final class IndexSettings {
               "256MiB",
               "Per node and second: the rows and log entries that it reads for the traversal indexes that are being built or catching up.")
           .requirePositive();
+  public static final Setting<Long> PAGE_SIZE =
+      Setting.ofSize(
+              "index.page.size",
+              "256KiB",
+              "The rows or log entries that a node reads at once for such an index, up to 4MiB.")
+          .requirePositive();
   public static final Setting<Duration> CHECKPOINT_INTERVAL =
       Setting.ofDuration(
               "index.checkpoint.interval",
@@ -30,7 +40,8 @@ public final class IndexSettings {
               "How often an index node saves each changed shard of its index. After a restart, it replays the logs from there.")
           .requirePositive();
   public static final List<Setting<?>> SETTINGS =
-      List.of(IS_INDEX_NODE, MEMORY_SIZE, BUILD_RATE, CHECKPOINT_INTERVAL);
+      List.of(
+          IS_INDEX_NODE, HOLDS_REPLICAS, MEMORY_SIZE, BUILD_RATE, PAGE_SIZE, CHECKPOINT_INTERVAL);
 
   private IndexSettings() {}
 }

@@ -162,6 +162,7 @@ final class MapEditor {
         .filter(
             node ->
                 !node.getDraining()
+                    && !node.getExcludesReplicas()
                     && !placement.getNodesList().contains(node.getId())
                     && (sharesRack || !otherRacks.contains(node.getRack())));
   }

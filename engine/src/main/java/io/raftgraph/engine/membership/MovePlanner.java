@@ -50,7 +50,8 @@ final class MovePlanner {
   }
 
   private boolean mustEvacuate(int nodeId) {
-    return map.getNode(nodeId).getDraining() || isDead.test(nodeId);
+    NodeInfo node = map.getNode(nodeId);
+    return node.getDraining() || node.getExcludesReplicas() || isDead.test(nodeId);
   }
 
   /** The move to a running node is left to its shard's leader, which knows whether that votes. */

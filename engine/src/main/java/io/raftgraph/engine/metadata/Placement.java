@@ -44,11 +44,12 @@ public final class Placement {
   public static ClusterMap createMap(
       List<NodeInfo> nodes, int shardCount, int replicaCount, RandomGenerator random) {
     checkRange("the shard count", shardCount, MAX_SHARD_COUNT);
-    checkRange("the replica count", replicaCount, nodes.size());
+    List<NodeInfo> holders = nodes.stream().filter(node -> !node.getExcludesReplicas()).toList();
+    checkRange("the replica count", replicaCount, holders.size());
     checkNodeIds(nodes);
-    Placement placement = new Placement(nodes, replicaCount);
+    Placement placement = new Placement(holders, replicaCount);
     for (int shard = 0; shard < shardCount; shard++) {
-      placement.replicaCounts.merge(nodes.get(shard % nodes.size()), 1, Integer::sum);
+      placement.replicaCounts.merge(holders.get(shard % holders.size()), 1, Integer::sum);
     }
     ClusterMap.Builder map =
         ClusterMap.newBuilder()

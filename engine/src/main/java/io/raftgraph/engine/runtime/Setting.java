@@ -1,5 +1,7 @@
 package io.raftgraph.engine.runtime;
 
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -40,6 +42,20 @@ public record Setting<T>(
 
   public static Setting<Long> ofSize(String key, String defaultText, String description) {
     return new Setting<>(key, defaultText, description, Setting::parseSize);
+  }
+
+  /** Returns a size whose default is half of the machine's memory. */
+  public static Setting<Long> ofMemorySize(String key, String description) {
+    return new Setting<>(
+        key,
+        "auto",
+        description + " auto is half of the machine's memory.",
+        text ->
+            text.equals("auto")
+                ? ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)
+                        .getTotalMemorySize()
+                    / 2
+                : parseSize(text));
   }
 
   public static Setting<Integer> ofCount(String key, int defaultValue, String description) {

@@ -1,5 +1,6 @@
 package io.raftgraph.engine.schema;
 
+import io.raftgraph.engine.index.IndexStates;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.RequestContext;
 import io.raftgraph.engine.shard.SystemValueCalls;
@@ -13,8 +14,11 @@ import io.raftgraph.protocol.v1.ApplySchemaResponse;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.SchemaViolation;
+import io.raftgraph.protocol.v1.TraversalIndexStatus;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -132,7 +136,7 @@ final class ApplyOperation {
     if (state.refusedRevision() == revision && revision != 0) {
       context.fail(createRefusal(progress.violations()));
     } else if (isAccepted && progress.isEnforced()) {
-      context.respond(ApplySchemaResponse.newBuilder().setVersion(state.version()).build());
+      IndexStates.query(loop, schema.getIndexLayout(), states -> onIndexStates(state, states));
     } else if (!isAccepted && !schema.equals(state.candidate())) {
       context.fail(ErrorCode.CONDITION_FAILED, "a concurrent apply has replaced this schema");
     } else if (context.isCancelled()) {
@@ -144,6 +148,23 @@ final class ApplyOperation {
               .formatted(progress.stalledShards().stream().boxed().toList()));
     } else {
       revision = isAccepted ? revision : state.revision();
+      continueWaiting();
+    }
+  }
+
+  /** {@code states} are those of the index nodes, by node id. */
+  private void onIndexStates(SchemaState state, Map<Integer, TraversalIndexStatus.State> states) {
+    if (states.containsValue(TraversalIndexStatus.State.MEMORY_LIMIT)) {
+      states.values().retainAll(Set.of(TraversalIndexStatus.State.MEMORY_LIMIT));
+      context.fail(
+          ErrorCode.LIMIT_EXCEEDED,
+          "the schema is in force, but its traversal_index needs more than index.memory.size on the nodes %s, which read the shards instead; raise that setting, or declare less"
+              .formatted(states.keySet()));
+    } else if (!states.containsValue(TraversalIndexStatus.State.BUILDING)) {
+      context.respond(ApplySchemaResponse.newBuilder().setVersion(state.version()).build());
+    } else if (context.isCancelled()) {
+      context.fail(ErrorCode.OUTCOME_UNKNOWN, "the request was cancelled");
+    } else {
       continueWaiting();
     }
   }

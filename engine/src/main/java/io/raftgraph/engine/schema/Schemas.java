@@ -8,6 +8,7 @@ import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Node;
 import io.raftgraph.engine.runtime.Setting;
 import io.raftgraph.engine.shard.Replicas;
+import io.raftgraph.graph.schema.IndexLayout;
 import io.raftgraph.protocol.v1.ApplySchemaRequest;
 import io.raftgraph.protocol.v1.GetSchemaRequest;
 import java.util.List;
@@ -31,6 +32,11 @@ public final class Schemas {
     scanQueue =
         scheduler.createQueue(
             BackgroundScheduler.Priority.MAINTENANCE, node.getConfig().settings().get(SCAN_RATE));
+  }
+
+  /** Returns the layout of the newest accepted schema that the node knows. Thread-safe. */
+  public IndexLayout getIndexLayout() {
+    return cache.getState().accepted().getIndexLayout();
   }
 
   /** Must follow the installation of the query endpoints on {@code loop}. */

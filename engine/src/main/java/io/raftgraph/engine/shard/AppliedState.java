@@ -104,12 +104,16 @@ public final class AppliedState implements AutoCloseable {
   private static AppliedState readSnapshot(
       Snapshot snapshot, SnapshotId id, int shard, int shardCount) {
     try {
-      byte[] configuration = snapshot.readSection(Checkpoint.CONFIGURATION_SECTION);
       return new AppliedState(
-          new ShardState(shard, shardCount, snapshot), id, Configuration.decode(configuration));
+          new ShardState(shard, shardCount, snapshot), id, readConfiguration(snapshot));
     } finally {
       snapshot.release();
     }
+  }
+
+  /** Returns the last configuration up to the index of {@code snapshot}. */
+  public static Configuration readConfiguration(Snapshot snapshot) {
+    return Configuration.decode(snapshot.readSection(Checkpoint.CONFIGURATION_SECTION));
   }
 
   /** Maps and verifies the snapshot file {@code id}. Blocks. */

@@ -3,6 +3,8 @@ package io.raftgraph.engine.shard;
 import io.raftgraph.graph.log.ChangedVertices;
 import io.raftgraph.graph.log.EntryCompression;
 import io.raftgraph.raft.Entry;
+import java.util.Arrays;
+import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 public final class PublishedEntry {
   /** A larger entry is assumed to change every vertex, so that no read decodes an import. */
   private static final int MAX_DECODED_BYTES = 64 << 10;
+
+  private static final int[] NO_HASHES = {};
 
   private final long index;
   private final long term;
@@ -72,24 +76,45 @@ public final class PublishedEntry {
     return false;
   }
 
+  /**
+   * Returns the low halves of the hashes of the vertices that the unapplied entries after {@code
+   * previousIndex} and up to this one change, or null if they may be more than {@code maxCount}.
+   */
+  public int @Nullable [] listUnappliedHashes(
+      long previousIndex, int maxCount, ChangedVertices decoder) {
+    IntArrayList result = new IntArrayList();
+    PublishedEntry entry = this;
+    for (; entry != null && entry.index > previousIndex; entry = entry.previous) {
+      int[] hashes = entry.decodeHashes(decoder);
+      if (hashes == null || result.size() + hashes.length + index - entry.index > maxCount) {
+        return null;
+      }
+      Arrays.stream(hashes).forEach(result::addInt);
+    }
+    return result.toIntArray();
+  }
+
   void markApplied() {
     previous = null;
     command = null;
   }
 
   private boolean mayChangeVertex(long vertexHash, ChangedVertices decoder) {
+    int[] hashes = decodeHashes(decoder);
+    return hashes == null || ChangedVertices.containsVertex(hashes, vertexHash);
+  }
+
+  /** Returns null if the entry is too large to decode. */
+  private int @Nullable [] decodeHashes(ChangedVertices decoder) {
     byte[] payload = command;
     if (payload == null) {
-      return false;
+      return NO_HASHES;
     }
     int[] hashes = vertexHashes;
-    if (hashes == null) {
-      if (EntryCompression.getExpandedLength(payload) > MAX_DECODED_BYTES) {
-        return true;
-      }
+    if (hashes == null && EntryCompression.getExpandedLength(payload) <= MAX_DECODED_BYTES) {
       hashes = decoder.decodeHashes(payload);
       vertexHashes = hashes;
     }
-    return ChangedVertices.containsVertex(hashes, vertexHash);
+    return hashes;
   }
 }

@@ -19,6 +19,9 @@ public final class PublishedLog {
   private volatile PublishedEntry lastEntry = PublishedEntry.createApplied(0, 0, 0);
   private volatile long appliedIndex;
 
+  /** Ahead of {@link #appliedIndex} during an apply, whose effects other loops can already read. */
+  private volatile long revealedIndex;
+
   /** The term in which the replica leads and has applied its first entry, or -1. */
   private volatile long leaderTerm = -1;
 
@@ -34,7 +37,7 @@ public final class PublishedLog {
   public void sampleReport(LogReport report) {
     PublishedEntry last = lastEntry;
     boolean leadsLastTerm = leaderTerm == last.getTerm();
-    long index = appliedIndex;
+    long index = revealedIndex;
     boolean isLeader = leadsLastTerm && index >= last.getConfigurationIndex();
     report.set(last.getTerm(), isLeader ? index : last.getIndex(), isLeader);
   }
@@ -51,6 +54,7 @@ public final class PublishedLog {
         PublishedEntry.createApplied(
             applied.getIndex(), applied.getTerm(), applied.getConfiguration().index()));
     unappliedEntries.forEach(entry -> entries.add(entries.getLast().createSuccessor(entry)));
+    revealedIndex = applied.getIndex();
     appliedIndex = applied.getIndex();
     publishLastEntry();
   }
@@ -62,6 +66,11 @@ public final class PublishedLog {
     }
     entries.add(entries.getLast().createSuccessor(entry));
     publishLastEntry();
+  }
+
+  /** Must precede the apply of the next entry, which has {@code index}. */
+  void beginApply(long index) {
+    revealedIndex = index;
   }
 
   /** Records that the graph reflects one more entry. */

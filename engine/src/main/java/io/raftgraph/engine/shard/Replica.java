@@ -329,6 +329,8 @@ public final class Replica {
     }
     LogEntry logEntry = ReplicaRaftHost.toLogEntry(entry);
     try {
+      replicas.notifyListeners(listener -> listener.onEntryCommitted(this, entry));
+      publishedLog.beginApply(entry.index());
       applied.apply(logEntry);
       publishedLog.markNextEntryApplied();
       log.commitEntry(logEntry, getState().getLoggedTimeMs());

@@ -19,6 +19,9 @@ public interface ReplicaListener {
   /** Called after a change of term, role, leader, configuration or {@link Replica#isLeader}. */
   default void onRoleChanged(Replica replica) {}
 
+  /** Called before {@code entry} is applied, and before any report or read reveals its commit. */
+  default void onEntryCommitted(Replica replica, Entry entry) {}
+
   /** Called after {@code entry} is applied and appended to the segments, before its waiters run. */
   default void onEntryApplied(Replica replica, Entry entry) {}
 

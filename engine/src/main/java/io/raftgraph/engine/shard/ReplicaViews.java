@@ -41,6 +41,11 @@ public final class ReplicaViews {
     return views.get(shard);
   }
 
+  /** Returns null unless this node has a current replica of {@code shard}. */
+  public @Nullable PublishedLog findLog(int shard) {
+    return logs.get(shard);
+  }
+
   /** Sets {@code report} to this node's answer to a probe for {@code shard}. */
   public void sampleReport(LogReport report, int shard) {
     PublishedLog log = logs.get(shard);

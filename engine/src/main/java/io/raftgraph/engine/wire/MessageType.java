@@ -228,9 +228,24 @@ public enum MessageType {
   /** Request: {@code SearchEdgesRequest}. Reply: {@code SearchEdgesResponse}. */
   SEARCH_EDGES(209, 1),
 
-// Traversal index: 210-229
+  // Traversal index: 210-229
 
-;
+  /** See {@code FeedProbe}. */
+  INDEX_PROBE(210, 1, Flag.UNPROBED),
+  /** See {@code FeedReport}. */
+  INDEX_REPORT(211, 1, Flag.UNPROBED),
+  /** See {@code LogRequest}. */
+  READ_INDEX_LOG(212, 1, Flag.BULK),
+  /** See {@code SnapshotRequest}. */
+  READ_INDEX_SNAPSHOT(213, 1, Flag.BULK),
+  /** Holds whether the sender's index is ready. */
+  INDEX_STATE(214, 1, Flag.UNPROBED),
+  /**
+   * Request: the fingerprint of a layout. Reply: the number of a {@code
+   * TraversalIndexStatus.State}.
+   */
+  GET_INDEX_STATE(215, 1),
+  ;
 
   private enum Flag {
     /** Uses the connection for file transfers; for a call, so does its reply. */

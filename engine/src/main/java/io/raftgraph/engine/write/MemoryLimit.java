@@ -1,13 +1,11 @@
 package io.raftgraph.engine.write;
 
-import com.sun.management.OperatingSystemMXBean;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Node;
 import io.raftgraph.engine.runtime.Setting;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.protocol.v1.Problem;
-import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -16,12 +14,10 @@ import java.util.stream.IntStream;
 /** Tracks the native memory of a node's replicas against {@code memory.limit}. Thread-safe. */
 public final class MemoryLimit {
   static final Setting<Long> LIMIT =
-      new Setting<>(
+      Setting.ofMemorySize(
           "memory.limit",
-          "auto",
           "Native memory per node for deltas and remembered requests, without mapped snapshots;"
-              + " beyond it puts get STORAGE_FULL. auto is half of the machine's memory.",
-          MemoryLimit::parseLimit);
+              + " beyond it puts get STORAGE_FULL.");
 
   private static final long SAMPLE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -63,12 +59,6 @@ public final class MemoryLimit {
                 "Node %d has reached `memory.limit`, so its shards refuse puts.".formatted(nodeId))
             .setRemedy("Delete or expire data, raise `memory.limit`, or add nodes.")
             .build());
-  }
-
-  private static long parseLimit(String text) {
-    return text.equals("auto")
-        ? ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() / 2
-        : Setting.parseSize(text);
   }
 
   private void sampleLoop(EngineLoop loop, List<Replica> replicas, MemoryReclaimer reclaimer) {

@@ -2,6 +2,7 @@ package io.raftgraph.server.config;
 
 import static java.util.Objects.requireNonNull;
 
+import io.raftgraph.engine.index.IndexSettings;
 import io.raftgraph.engine.runtime.Setting;
 import io.raftgraph.engine.runtime.Settings;
 import io.raftgraph.protocol.v1.NodeInfo;
@@ -96,6 +97,7 @@ public record ServerConfig(Settings settings, Path baseDirectory) {
     return NodeInfo.newBuilder()
         .setId(getNodeId())
         .setRack(settings.get(ServerSettings.RACK))
+        .setExcludesReplicas(!settings.get(IndexSettings.HOLDS_REPLICAS))
         .setGrpcAddress(ServerSettings.GRPC.getAdvertisedAddress(settings).toString())
         .setHttpAddress(ServerSettings.HTTP.getAdvertisedAddress(settings).toString())
         .setPeerAddress(ServerSettings.PEER.getAdvertisedAddress(settings).toString())

@@ -5,20 +5,27 @@ import io.raftgraph.client.Elements;
 import io.raftgraph.client.Mutations;
 import io.raftgraph.protocol.v1.Consistency;
 import io.raftgraph.protocol.v1.Direction;
+import io.raftgraph.protocol.v1.EdgeSchema;
 import io.raftgraph.protocol.v1.GetRequest;
 import io.raftgraph.protocol.v1.GetResponse;
+import io.raftgraph.protocol.v1.IndexedEdgeSchema;
+import io.raftgraph.protocol.v1.NameList;
 import io.raftgraph.protocol.v1.Property;
 import io.raftgraph.protocol.v1.PutEdge;
 import io.raftgraph.protocol.v1.PutVertex;
+import io.raftgraph.protocol.v1.Schema;
 import io.raftgraph.protocol.v1.Step;
+import io.raftgraph.protocol.v1.TraversalIndexSchema;
 import io.raftgraph.protocol.v1.TraverseRequest;
 import io.raftgraph.protocol.v1.VertexId;
+import io.raftgraph.protocol.v1.VertexSchema;
 import io.raftgraph.protocol.v1.WriteRequest;
 import io.raftgraph.protocol.v1.WriteResponse;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +64,32 @@ public final class Workload {
     for (int i = 0; i < vertexCount; i++) {
       vertices.add(Elements.createVertexId(VERTEX_LABEL, "a" + i));
     }
+  }
+
+  /** Returns a schema whose traversal index holds the usual labels. */
+  public static Schema createIndexSchema(boolean hasWholeEdges, List<String> directions) {
+    Map<String, String> types =
+        new TreeMap<>(
+            Map.of(COUNT_PROPERTY, "integer", "padding", "string", WRITER_PROPERTY, "string"));
+    return Schema.newBuilder()
+        .putVertices(VERTEX_LABEL, VertexSchema.newBuilder().putAllProperties(types).build())
+        .putEdges(EDGE_LABEL, EdgeSchema.newBuilder().putAllProperties(types).build())
+        .setTraversalIndex(
+            TraversalIndexSchema.newBuilder()
+                .putVertices(
+                    VERTEX_LABEL,
+                    NameList.newBuilder()
+                        .addNames(COUNT_PROPERTY)
+                        .addNames(WRITER_PROPERTY)
+                        .build())
+                .putEdges(
+                    EDGE_LABEL,
+                    IndexedEdgeSchema.newBuilder()
+                        .addAllDirections(directions)
+                        .addProperties(COUNT_PROPERTY)
+                        .setWholeEdges(hasWholeEdges)
+                        .build()))
+        .build();
   }
 
   static String formatWriter(String requestId, int mutationIndex) {

@@ -41,6 +41,9 @@ final class CommitObserver implements ReplicaListener {
     /** Meaningless after a rebuild. */
     final List<Change> changes = new ArrayList<>();
 
+    /** When each entry was first applied. Meaningless after a rebuild. */
+    final List<Long> commitTimesNs = new ArrayList<>();
+
     /** By history id and term. */
     final Map<List<Long>, Integer> leadersByTerm = new HashMap<>();
 
@@ -148,6 +151,16 @@ final class CommitObserver implements ReplicaListener {
     return getEntries(shard).size();
   }
 
+  /** Returns the last index that a replica had applied before {@code timeNs}. */
+  long getLastIndexBefore(int shard, long timeNs) {
+    List<Long> timesNs = groups.get(shard).commitTimesNs;
+    int count = timesNs.size();
+    while (count > 0 && timesNs.get(count - 1) >= timeNs) {
+      count--;
+    }
+    return count;
+  }
+
   long getLastSequence(int shard) {
     return getEntries(shard).reversed().stream()
         .filter(entry -> entry.type() == Entry.COMMAND)
@@ -220,6 +233,7 @@ final class CommitObserver implements ReplicaListener {
     List<Entry> entries = getEntries(replica);
     if (entry.index() == entries.size() + 1L) {
       entries.add(entry);
+      group.commitTimesNs.add(scheduler.getNowNs());
 
       if (entry.type() == Entry.COMMAND) {
         addChanges(group, entry);

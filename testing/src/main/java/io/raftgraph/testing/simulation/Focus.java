@@ -5,8 +5,8 @@ import java.util.List;
 /** Selects the runs of each seed. */
 enum Focus {
   /**
-   * An ordinary run, and for every tenth seed a recovery, an idle, a minority, a barrier, a schema
-   * and an upgrade run.
+   * An ordinary run, and for every tenth seed a recovery, an idle, a minority, a barrier, a schema,
+   * an upgrade and an index run.
    */
   MIXED,
   /** A run in which an operator gives up nodes with {@code force-leader}. */
@@ -26,36 +26,50 @@ enum Focus {
   /** An ordinary run in which nodes are upgraded and rolled back, and the upgrade is finalized. */
   UPGRADES,
   /** A run in which the schema changes all the time, while some writes violate it. */
-  SCHEMAS;
+  SCHEMAS,
+  /** One of {@link #INDEXED_RUNS}, in which every node holds a traversal index. */
+  INDEX;
+
+  private static final List<Focus> INDEXED_RUNS =
+      List.of(TRAVERSALS, BARRIERS, MEMBERSHIP, BARRIERS, DISK_DAMAGE, RECOVERY, MINORITY, IDLE);
 
   private static final int SEEDS_PER_EXTRA_RUN = 10;
 
   void runSeed(long seed, Coverage coverage) {
+    runSeed(seed, coverage, false);
+  }
+
+  private void runSeed(long seed, Coverage coverage, boolean hasIndex) {
     switch (this) {
       case MIXED -> {
-        Simulation.runSeed(seed, coverage, List.of(), Simulation.EVOLVING_PROBABILITY);
+        Simulation.runSeed(seed, coverage, hasIndex, List.of(), Simulation.EVOLVING_PROBABILITY);
         if (seed % SEEDS_PER_EXTRA_RUN == 0) {
-          RecoverySimulation.runSeed(seed, coverage);
-          Simulation.runIdleSeed(seed, coverage);
-          Simulation.runMinoritySeed(seed, coverage);
-          Simulation.runBarrierSeed(seed, coverage);
+          RecoverySimulation.runSeed(seed, coverage, hasIndex);
+          Simulation.runIdleSeed(seed, coverage, hasIndex);
+          Simulation.runMinoritySeed(seed, coverage, hasIndex);
+          Simulation.runBarrierSeed(seed, coverage, hasIndex);
           SchemaSimulation.runSeed(seed, coverage);
           UpgradeSimulation.runSeed(seed, coverage);
+          INDEX.runSeed(seed / SEEDS_PER_EXTRA_RUN, coverage);
         }
       }
-      case TRAVERSALS -> Simulation.runSeed(seed, coverage, List.of(), 1);
-      case MINORITY -> Simulation.runMinoritySeed(seed, coverage);
-      case BARRIERS -> Simulation.runBarrierSeed(seed, coverage);
+      case INDEX ->
+          INDEXED_RUNS.get(Math.floorMod(seed, INDEXED_RUNS.size())).runSeed(seed, coverage, true);
+      case TRAVERSALS -> Simulation.runSeed(seed, coverage, hasIndex, List.of(), 1);
+      case MINORITY -> Simulation.runMinoritySeed(seed, coverage, hasIndex);
+      case BARRIERS -> Simulation.runBarrierSeed(seed, coverage, hasIndex);
       case SCHEMAS -> SchemaSimulation.runSeed(seed, coverage);
       case UPGRADES -> UpgradeSimulation.runSeed(seed, coverage);
-      case IDLE -> Simulation.runIdleSeed(seed, coverage);
-      case RECOVERY -> RecoverySimulation.runSeed(seed, coverage);
+      case IDLE -> Simulation.runIdleSeed(seed, coverage, hasIndex);
+      case RECOVERY -> RecoverySimulation.runSeed(seed, coverage, hasIndex);
       case DISK_DAMAGE ->
-          Simulation.runSeed(seed, coverage, DiskDamage.FAULTS, Simulation.EVOLVING_PROBABILITY);
+          Simulation.runSeed(
+              seed, coverage, hasIndex, DiskDamage.FAULTS, Simulation.EVOLVING_PROBABILITY);
       case MEMBERSHIP ->
           Simulation.runSeed(
               seed,
               coverage,
+              hasIndex,
               List.of(
                   Fault.MEMBERSHIP_CHANGE,
                   Fault.NODE_REMOVAL,

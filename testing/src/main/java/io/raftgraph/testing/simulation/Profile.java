@@ -80,12 +80,25 @@ record Profile(
         settings);
   }
 
+  /** With {@code hasIndex}, every node is an index node. */
+  static Profile draw(Scheduler scheduler, boolean hasIndex) {
+    Profile profile = draw(scheduler);
+    if (hasIndex) {
+      Map<String, String> settings = profile.settings;
+      settings.put("node.traversal_index", "true");
+      settings.put("index.checkpoint.interval", scheduler.drawElement(List.of("1s", "10m")));
+      settings.put("index.build.rate", scheduler.drawElement(List.of("256KiB", "256MiB")));
+      settings.put("index.page.size", scheduler.drawElement(List.of("1KiB", "256KiB")));
+    }
+    return profile;
+  }
+
   /**
    * Returns a profile with few shards, a spare node in each rack, and mostly {@link
    * ShardPartitions}.
    */
-  static Profile drawForBarriers(Scheduler scheduler) {
-    Profile drawn = draw(scheduler);
+  static Profile drawForBarriers(Scheduler scheduler, boolean hasIndex) {
+    Profile drawn = draw(scheduler, hasIndex);
     Map<String, String> settings = new TreeMap<>(drawn.settings);
     // A replica that misses a configuration then gets it from a repair.
     settings.putAll(
@@ -104,6 +117,10 @@ record Profile(
             Fault.PARTITION_DURING_MOVE,
             scheduler.drawElement(drawn.faults)),
         settings);
+  }
+
+  boolean hasIndex() {
+    return settings.containsKey("node.traversal_index");
   }
 
   /** Doubles the rate of faults; all the added ones are {@code frequentFault}. */

@@ -63,9 +63,9 @@ final class RecoverySimulation {
     damagedMachine = scheduler.drawElement(cluster.getMachines());
   }
 
-  static void runSeed(long seed, Coverage coverage) {
+  static void runSeed(long seed, Coverage coverage, boolean hasIndex) {
     Scheduler scheduler = new Scheduler(new SplittableRandom(seed));
-    Profile profile = Profile.draw(scheduler);
+    Profile profile = Profile.draw(scheduler, hasIndex);
     // A rebuild of the metadata group may undo a removal, after which the node must still exist.
     List<Fault> faults =
         profile.faults().stream()
@@ -93,6 +93,7 @@ final class RecoverySimulation {
     }
     new PlanIsolationChecker(cluster).start();
     clients.startLoad();
+    IndexOperator indexOperator = new IndexOperator(cluster, Clients.DEFAULT_THINK_TIME_NS);
     faults.startRandomFaults();
     for (int round = scheduler.getRandom().nextInt(2); round >= 0; round--) {
       scheduler.runFor(Scheduler.SECOND_NS + scheduler.drawDelayNs(2 * Scheduler.SECOND_NS));
@@ -101,6 +102,7 @@ final class RecoverySimulation {
     isHealed = true;
     faults.healCluster();
     clients.stopLoad();
+    indexOperator.stopLoad();
     consumers.stopDisruptions();
     faults.awaitLongPauses();
     finishRecovery();
@@ -115,6 +117,7 @@ final class RecoverySimulation {
     Convergence.awaitConvergence(cluster, clients, unmetConditions);
     Convergence.awaitScrub(cluster);
     Convergence.awaitConvergence(cluster, clients, unmetConditions);
+    indexOperator.checkIndexes(clients, unmetConditions);
     Convergence.checkInternalErrors(cluster);
     Convergence.checkDigests(cluster);
     Convergence.checkSegments(cluster);

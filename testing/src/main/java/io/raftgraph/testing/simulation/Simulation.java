@@ -29,6 +29,7 @@ final class Simulation implements AutoCloseable {
   final FaultInjector faults;
 
   private final Consumers consumers;
+  private final IndexOperator indexOperator;
 
   /** Starts the cluster, its clients and its consumers. */
   Simulation(Scheduler scheduler, Profile profile, Coverage coverage) {
@@ -43,13 +44,18 @@ final class Simulation implements AutoCloseable {
     faults = new FaultInjector(cluster);
     consumers = new Consumers(cluster, clients.history);
     clients.startLoad(thinkTimeNs);
+    indexOperator = new IndexOperator(cluster, thinkTimeNs);
   }
 
   /** Runs {@code seed} and returns its {@link Scheduler#getTraceHash}, or throws what it found. */
   static long runSeed(
-      long seed, Coverage coverage, List<Fault> frequentFaultChoices, double evolvingProbability) {
+      long seed,
+      Coverage coverage,
+      boolean hasIndex,
+      List<Fault> frequentFaultChoices,
+      double evolvingProbability) {
     Scheduler scheduler = new Scheduler(new SplittableRandom(seed));
-    Profile profile = Profile.draw(scheduler);
+    Profile profile = Profile.draw(scheduler, hasIndex);
     if (!frequentFaultChoices.isEmpty()) {
       profile = profile.withFrequentFault(scheduler.drawElement(frequentFaultChoices));
     }
@@ -67,10 +73,10 @@ final class Simulation implements AutoCloseable {
   }
 
   /** Only a minority of the machines has faults, so every shard must make progress throughout. */
-  static void runMinoritySeed(long seed, Coverage coverage) {
+  static void runMinoritySeed(long seed, Coverage coverage, boolean hasIndex) {
     Scheduler scheduler = new Scheduler(new SplittableRandom(seed));
     Profile profile =
-        Stream.generate(() -> Profile.draw(scheduler))
+        Stream.generate(() -> Profile.draw(scheduler, hasIndex))
             .filter(drawn -> drawn.replicaCount() > 1)
             .findFirst()
             .orElseThrow();
@@ -97,10 +103,10 @@ final class Simulation implements AutoCloseable {
     }
   }
 
-  static void runBarrierSeed(long seed, Coverage coverage) {
+  static void runBarrierSeed(long seed, Coverage coverage, boolean hasIndex) {
     Scheduler scheduler = new Scheduler(new SplittableRandom(seed));
     try (Simulation simulation =
-        new Simulation(scheduler, Profile.drawForBarriers(scheduler), coverage)) {
+        new Simulation(scheduler, Profile.drawForBarriers(scheduler, hasIndex), coverage)) {
       simulation.faults.startRandomFaults();
       scheduler.runFor(FAULT_PHASE_NS);
       simulation.healAndCheck();
@@ -131,9 +137,9 @@ final class Simulation implements AutoCloseable {
   }
 
   /** Consumers keep their nodes active, so they start after the fault phase. */
-  static void runIdleSeed(long seed, Coverage coverage) {
+  static void runIdleSeed(long seed, Coverage coverage, boolean hasIndex) {
     Scheduler scheduler = new Scheduler(new SplittableRandom(seed));
-    Profile profile = Profile.draw(scheduler);
+    Profile profile = Profile.draw(scheduler, hasIndex);
     profile = profile.withFaults(IDLE_TIME_FACTOR * profile.faultIntervalNs(), profile.faults());
     try (Simulation simulation = new Simulation(scheduler, profile, coverage, IDLE_THINK_TIME_NS)) {
       simulation.faults.startRandomFaults();
@@ -147,6 +153,7 @@ final class Simulation implements AutoCloseable {
     faults.healCluster();
     consumers.stopDisruptions();
     clients.stopLoad();
+    indexOperator.stopLoad();
     faults.awaitLongPauses();
     clients.workload.createWritesOfAllVertices().forEach(clients::sendUntilSuccessful);
     Convergence.awaitConvergence(cluster, clients, this::findUnmetConditions);
@@ -156,6 +163,7 @@ final class Simulation implements AutoCloseable {
     Convergence.awaitConvergence(cluster, clients, this::findUnmetConditions);
     Convergence.awaitScrub(cluster);
     Convergence.awaitConvergence(cluster, clients, this::findUnmetConditions);
+    indexOperator.checkIndexes(clients, this::findUnmetConditions);
     Convergence.checkInternalErrors(cluster);
     HistoryChecker.checkHistory(clients.history, cluster.observer.getChangesByShard());
     Convergence.checkDigests(cluster);

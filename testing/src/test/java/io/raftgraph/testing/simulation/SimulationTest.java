@@ -64,9 +64,9 @@ class SimulationTest {
   @Test
   void seedDeterminesRun() {
     for (long seed = 1; seed <= 10; seed++) {
-      assertThat(Simulation.runSeed(seed, new Coverage(), List.of(), 0.5))
+      assertThat(Simulation.runSeed(seed, new Coverage(), false, List.of(), 0.5))
           .as("the trace hash of seed %d", seed)
-          .isEqualTo(Simulation.runSeed(seed, new Coverage(), List.of(), 0.5));
+          .isEqualTo(Simulation.runSeed(seed, new Coverage(), false, List.of(), 0.5));
     }
   }
 }

@@ -1,0 +1,187 @@
+package io.raftgraph.engine.index;
+
+import io.micrometer.core.instrument.Gauge;
+import io.raftgraph.engine.index.feed.FeedCounters;
+import io.raftgraph.engine.index.feed.LiveIndex;
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.IndexNodes;
+import io.raftgraph.engine.runtime.Node;
+import io.raftgraph.engine.runtime.Setting;
+import io.raftgraph.engine.wire.MessageType;
+import io.raftgraph.graph.schema.IndexLayout;
+import io.raftgraph.index.TraversalIndex;
+import io.raftgraph.protocol.v1.NodeInfo;
+import io.raftgraph.protocol.v1.Problem;
+import io.raftgraph.protocol.v1.TraversalIndexStatus;
+import io.raftgraph.protocol.v1.TraversalIndexStatus.State;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The life cycle of an index node's index: it follows the declaration, enforces the memory limit,
+ * and reports and announces the state. Owned by the control loop.
+ */
+final class IndexController {
+  private static final Logger LOG = LoggerFactory.getLogger(IndexController.class);
+
+  /** Bounds the lag while no read requests a round. On an idle node, it becomes one second. */
+  private static final long TICK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /** The graph may have shrunk by then. */
+  private static final long MEMORY_RETRY_DELAY_NS = TimeUnit.HOURS.toNanos(1);
+
+  private final Node node;
+  private final EngineLoop loop;
+  private final Consumer<@Nullable LiveIndex> onIndexReplaced;
+  private final LongConsumer onProgress;
+  private final FeedCounters counters;
+  private final long memoryLimitBytes;
+
+  /** The present index, and the earlier ones that may still hold memory. */
+  private final List<LiveIndex> openIndexes = new ArrayList<>();
+
+  private IndexLayout layout = IndexLayout.EMPTY;
+  private @Nullable LiveIndex live;
+  private long buildTimeNs;
+  private volatile TraversalIndexStatus status = TraversalIndexStatus.getDefaultInstance();
+
+  /** {@code onIndexReplaced} passes one reference to each loop. */
+  IndexController(
+      Node node, Consumer<@Nullable LiveIndex> onIndexReplaced, LongConsumer onProgress) {
+    this.node = node;
+    this.loop = node.getControlLoop();
+    this.onIndexReplaced = onIndexReplaced;
+    this.onProgress = onProgress;
+    memoryLimitBytes = loop.getSettings().get(IndexSettings.MEMORY_SIZE);
+    counters = FeedCounters.register(loop.getMeterRegistry());
+    registerGauge("ready", current -> current.getState() == State.READY ? 1 : 0);
+    registerGauge("building", current -> current.getState() == State.BUILDING ? 1 : 0);
+    registerGauge("memory.bytes", TraversalIndexStatus::getMemoryBytes);
+    registerGauge(
+        "memory.ratio",
+        current ->
+            current.getState() == State.MEMORY_LIMIT
+                ? 1
+                : (double) current.getMemoryBytes() / memoryLimitBytes);
+    registerGauge("lag.seconds", current -> current.getLagMs() / 1000.0);
+    node.addProblemSource(this::listProblems);
+    node.getIndexNodes().setOwnStatus(status);
+    loop.scheduleRepeating(TICK_INTERVAL_NS, this::tick);
+    loop.scheduleRepeating(
+        IndexNodes.ANNOUNCE_INTERVAL_NS,
+        () -> {
+          if (status.getState() == State.READY) {
+            announceState();
+          }
+        });
+  }
+
+  @Nullable LiveIndex getLiveIndex() {
+    return live;
+  }
+
+  /** Drops the present index first, because the memory may not hold both. */
+  void replaceLayout(IndexLayout newLayout) {
+    layout = newLayout;
+    replaceIndex(!newLayout.isEmpty());
+  }
+
+  /** The loops and the background tasks must have stopped. */
+  void close() {
+    openIndexes.forEach(LiveIndex::close);
+  }
+
+  private void tick() {
+    if (live != null && !live.isFed()) {
+      LOG.warn("Dropped the traversal index: it needs more than {} bytes", memoryLimitBytes);
+      replaceIndex(false);
+    } else if (live != null) {
+      live.requestRound(loop.getNowNs() - TICK_INTERVAL_NS / 2);
+      updateStatus();
+    } else if (!layout.isEmpty() && loop.getNowNs() - buildTimeNs > MEMORY_RETRY_DELAY_NS) {
+      replaceIndex(true);
+    }
+  }
+
+  private void replaceIndex(boolean buildsIndex) {
+    if (live != null) {
+      live.stop();
+      live = null;
+    }
+    openIndexes.removeIf(LiveIndex::isClosed);
+    if (buildsIndex) {
+      int shardCount = loop.getTopology().getShardCount();
+      live =
+          new LiveIndex(
+              node, new TraversalIndex(layout, shardCount, memoryLimitBytes), counters, onProgress);
+      openIndexes.add(live);
+      buildTimeNs = loop.getNowNs();
+    }
+    updateStatus();
+    onIndexReplaced.accept(live);
+  }
+
+  private void updateStatus() {
+    State previousState = status.getState();
+    TraversalIndexStatus.Builder next =
+        live != null
+            ? live.describe(loop.getNowNs())
+            : TraversalIndexStatus.newBuilder()
+                .setState(layout.isEmpty() ? State.UNDECLARED : State.MEMORY_LIMIT);
+    status = next.setMemoryLimitBytes(memoryLimitBytes).build();
+    node.getIndexNodes().setOwnStatus(status);
+    if (status.getState() != previousState) {
+      LOG.info(
+          "Traversal index: state={}, memory_bytes={}", status.getState(), status.getMemoryBytes());
+      announceState();
+    }
+  }
+
+  private void announceState() {
+    boolean isReady = status.getState() == State.READY && !node.isStopping();
+    for (NodeInfo peer : loop.getTopology().getClusterMap().getNodesList()) {
+      loop.getMessenger()
+          .sendToLoop(peer.getId(), 0, MessageType.INDEX_STATE)
+          .writeBoolean(isReady);
+    }
+  }
+
+  private List<Problem> listProblems() {
+    Problem.Builder problem = Problem.newBuilder().setSeverity(Problem.Severity.WARNING);
+    TraversalIndexStatus current = status;
+    switch (current.getState()) {
+      case BUILDING ->
+          problem
+              .setDescription(
+                  "The traversal index of node %d has caught up with %d of %d shards, so its reads go to the shards."
+                      .formatted(
+                          loop.getNodeId(),
+                          current.getReadyShardCount(),
+                          loop.getTopology().getShardCount()))
+              .setRemedy("Wait. If the count does not rise, check the node's connections.");
+      case MEMORY_LIMIT ->
+          problem
+              .setDescription(
+                  "The traversal index of node %d needs more than %s, so it is dropped and its reads go to the shards."
+                      .formatted(loop.getNodeId(), Setting.formatSize(memoryLimitBytes)))
+              .setRemedy(
+                  "Raise index.memory.size and restart the node, or declare less in the schema's traversal_index.");
+      default -> {
+        return List.of();
+      }
+    }
+    return List.of(problem.build());
+  }
+
+  private void registerGauge(String suffix, ToDoubleFunction<TraversalIndexStatus> getValue) {
+    Gauge.builder("raftgraph.index." + suffix, () -> getValue.applyAsDouble(status))
+        .register(loop.getMeterRegistry());
+  }
+}

@@ -1,0 +1,137 @@
+package io.raftgraph.engine.index.feed;
+
+import static java.util.Objects.requireNonNull;
+
+import io.raftgraph.engine.background.BackgroundQueue;
+import io.raftgraph.engine.index.coverage.PartCoverage;
+import io.raftgraph.engine.index.message.PartPosition;
+import io.raftgraph.index.LoadStatus;
+import io.raftgraph.index.PartWriter;
+import io.raftgraph.index.checkpoint.CheckpointLoader;
+import io.raftgraph.index.checkpoint.PartCheckpoint;
+import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.protocol.wire.WireWriter;
+import io.raftgraph.storage.file.ChecksummedFileWriter;
+import io.raftgraph.storage.file.CorruptFileException;
+import io.raftgraph.storage.file.FileSystem;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The checkpoint file of one shard's part. It holds only committed data and names its history, so
+ * an old or missing file costs time, but no right answer. Thread-safe.
+ */
+final class PartFile {
+  static final String DIRECTORY = "traversal-index";
+  private static final Logger LOG = LoggerFactory.getLogger(PartFile.class);
+  private static final int ROWS_PER_STEP = 4096;
+  private static final long NO_INDEX = -1;
+
+  private final FileSystem fileSystem;
+  private final int shard;
+  private final long historyId;
+  private final String path;
+  private final AtomicBoolean isObsolete = new AtomicBoolean();
+
+  /** The applied index in the file, if that holds the present part. */
+  private volatile long appliedIndex = NO_INDEX;
+
+  PartFile(FileSystem fileSystem, int shard, long historyId) {
+    this.fileSystem = fileSystem;
+    this.shard = shard;
+    this.historyId = historyId;
+    path = DIRECTORY + "/shard-" + shard;
+  }
+
+  /** Returns -1 if there is no file of the present part. */
+  long getAppliedIndex() {
+    return appliedIndex;
+  }
+
+  /** Requests the deletion of the file, and of one that is being written. */
+  void markObsolete() {
+    isObsolete.set(true);
+  }
+
+  boolean isObsolete() {
+    return isObsolete.get();
+  }
+
+  /** Returns the position of the loaded part, or null if the file is unusable. Blocks. */
+  @Nullable PartPosition load(LiveIndex live, PartWriter writer, int minEpoch) {
+    if (!fileSystem.exists(path)) {
+      return null;
+    }
+    try (CheckpointLoader loader = new CheckpointLoader(fileSystem, path)) {
+      WireReader metadata = new WireReader(loader.getMetadata());
+      if (!loader.matches(live.getIndex(), shard)
+          || metadata.readLong() != historyId
+          || metadata.readVarint32() != minEpoch) {
+        return null;
+      }
+      LoadStatus status = LoadStatus.IN_PROGRESS;
+      while (live.isFed() && status == LoadStatus.IN_PROGRESS) {
+        status = loader.loadRows(writer, ROWS_PER_STEP);
+      }
+      if (status != LoadStatus.COMPLETE) {
+        return null;
+      }
+      appliedIndex = loader.getAppliedIndex();
+      return PartPosition.readFrom(metadata);
+    } catch (CorruptFileException | UncheckedIOException e) {
+      LOG.warn("Cannot load {}, so the shard's snapshot is copied: {}", path, e.getMessage());
+      return null;
+    }
+  }
+
+  /** Replaces the file by the published part. Blocks. */
+  void write(LiveIndex live, BackgroundQueue queue) throws IOException {
+    fileSystem.createDirectories(DIRECTORY);
+    try (PartCheckpoint checkpoint = new PartCheckpoint(live.getIndex(), shard);
+        ChecksummedFileWriter output =
+            new ChecksummedFileWriter(
+                fileSystem,
+                path,
+                ChecksummedFileWriter.DEFAULT_CHUNK_SIZE,
+                queue::runDiskTransfer)) {
+      if (!checkpoint.hasPart()) {
+        return;
+      }
+      PartCoverage state = (PartCoverage) requireNonNull(checkpoint.getAttachment());
+      WireWriter metadata = new WireWriter().writeLong(historyId).writeVarint(state.getMinEpoch());
+      state.getPosition().writeTo(metadata);
+      checkpoint.writeHeader(output, metadata.toByteArray());
+      long chargedBytes = 0;
+      while (!checkpoint.writeRows(output, ROWS_PER_STEP)) {
+        if (!live.isFed()) {
+          return;
+        }
+        queue.throttleThread(output.getPosition() - chargedBytes);
+        chargedBytes = output.getPosition();
+      }
+      output.commit();
+      appliedIndex = checkpoint.getAppliedIndex();
+      live.getCounters().checkpointWrites().increment();
+    }
+  }
+
+  /** Blocks. */
+  void delete() {
+    isObsolete.set(false);
+    appliedIndex = NO_INDEX;
+    try {
+      if (fileSystem.exists(DIRECTORY)) {
+        fileSystem.delete(path + ChecksummedFileWriter.TEMPORARY_SUFFIX);
+        fileSystem.delete(path);
+        fileSystem.syncDirectory(DIRECTORY);
+      }
+    } catch (UncheckedIOException e) {
+      markObsolete();
+      throw e;
+    }
+  }
+}

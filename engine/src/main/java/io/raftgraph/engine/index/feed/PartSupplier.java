@@ -1,0 +1,368 @@
+package io.raftgraph.engine.index.feed;
+
+import static java.util.Objects.requireNonNull;
+
+import io.raftgraph.engine.index.coverage.PartCoverage;
+import io.raftgraph.engine.index.message.LogRequest;
+import io.raftgraph.engine.index.message.PartPosition;
+import io.raftgraph.engine.index.message.ProjectedChanges;
+import io.raftgraph.engine.index.message.SnapshotPage;
+import io.raftgraph.engine.index.message.SnapshotRequest;
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.Platform;
+import io.raftgraph.engine.runtime.RecoveryPlans;
+import io.raftgraph.engine.runtime.ShardCall;
+import io.raftgraph.engine.runtime.Topology;
+import io.raftgraph.engine.wire.MessageType;
+import io.raftgraph.graph.store.Slice;
+import io.raftgraph.index.PartLoader;
+import io.raftgraph.index.PartWriter;
+import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.v1.ErrorDetail;
+import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.protocol.wire.WireWriter;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Does for one shard what reports cannot: builds its part from a checkpoint file or a snapshot,
+ * fetches the log that follows, and discards a part that is obsolete. At most one of these
+ * transfers runs at a time. Owned by the shard's loop, except where noted.
+ */
+final class PartSupplier {
+  private static final Logger LOG = LoggerFactory.getLogger(PartSupplier.class);
+  private static final long CALL_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
+  private static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /**
+   * After this time without coverage, the voters that the part knows may all have been replaced. It
+   * exceeds the interval of an idle node's rounds.
+   */
+  private static final long STALL_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(1500);
+
+  private final EngineLoop loop;
+  private final LiveIndex live;
+  private final ShardPart part;
+  private final PartFile file;
+  private final int shard;
+  private final AtomicBoolean isFetchRequested = new AtomicBoolean();
+
+  /** Whether the last attempt found no replica with anything newer. Any thread reads it. */
+  private volatile boolean isSourceMissing;
+
+  private int minEpoch;
+  private boolean hasReadFile;
+  private boolean isTransferring;
+
+  /** Whether the part was discarded during the present transfer, whose result is then void. */
+  private boolean isTransferObsolete;
+
+  private long retryTimeNs;
+  private long installTimeNs;
+  private Runnable onTransferEnded = () -> {};
+
+  PartSupplier(EngineLoop loop, LiveIndex live, ShardPart part, PartFile file) {
+    this.loop = loop;
+    this.live = live;
+    this.part = part;
+    this.file = file;
+    this.shard = part.getShard();
+  }
+
+  ShardPart getPart() {
+    return part;
+  }
+
+  boolean isSourceMissing() {
+    return isSourceMissing;
+  }
+
+  boolean needsBuild() {
+    return part.getState() == null && !isTransferring && loop.getNowNs() >= retryTimeNs;
+  }
+
+  /** Discards the part if a recovery plan has rebuilt the shard since it was built. */
+  void checkEpoch() {
+    int epoch = RecoveryPlans.getLastPlanOf(loop.getTopology().getClusterMap(), shard).getEpoch();
+    if (epoch != minEpoch) {
+      minEpoch = epoch;
+      if (hasReadFile) {
+        discardPart("the shard is rebuilt");
+      }
+    }
+  }
+
+  /** A part that is out of date for {@code erasureTimeoutNs} may hold data that must be gone. */
+  void checkProgress(long erasureTimeoutNs) {
+    PartCoverage state = part.getState();
+    if (state == null) {
+      return;
+    }
+    long nowNs = loop.getNowNs();
+    if (nowNs - Math.max(state.getCoveredRound(), installTimeNs) > erasureTimeoutNs) {
+      discardPart("it has been out of date for the retention time");
+    } else if (nowNs - state.getCoveredRound() <= STALL_TIMEOUT_NS) {
+      isSourceMissing = false;
+    } else if (nowNs >= retryTimeNs) {
+      startFetch(Topology.NO_NODE);
+    }
+  }
+
+  /** Fetches what the reports of {@code nodeId} have omitted. Thread-safe. */
+  void requestFetch(int nodeId) {
+    if (isFetchRequested.compareAndSet(false, true)) {
+      loop.execute(
+          () -> {
+            isFetchRequested.set(false);
+            if (loop.getNowNs() >= retryTimeNs) {
+              startFetch(nodeId);
+            }
+          });
+    }
+  }
+
+  /** Requires {@link #needsBuild}. */
+  void startBuild(Runnable onEnded) {
+    beginTransfer(onEnded);
+    PartWriter writer = part.createWriter();
+    if (hasReadFile) {
+      copySnapshotPage(writer, new PartLoader(writer), null, Topology.NO_NODE);
+      return;
+    }
+    hasReadFile = true;
+    int fileEpoch = minEpoch;
+    runStep(
+        writer,
+        Platform.Pool.BULK,
+        () -> Optional.ofNullable(file.load(live, writer, fileEpoch)),
+        position -> {
+          if (position.isPresent()) {
+            live.getCounters().checkpointLoads().increment();
+            completeBuild(writer, position.get());
+          } else {
+            file.markObsolete();
+            abortTransfer(writer);
+          }
+        });
+  }
+
+  private void copySnapshotPage(
+      PartWriter writer, PartLoader loader, @Nullable SnapshotPage previous, int firstNode) {
+    SnapshotRequest request =
+        new SnapshotRequest(
+            live.getLayout().getSchema(),
+            minEpoch,
+            previous == null ? 0 : previous.position().index(),
+            previous == null ? new byte[0] : previous.nextRowPosition());
+    callReplica(
+        firstNode,
+        MessageType.READ_INDEX_SNAPSHOT,
+        request::writeTo,
+        (sourceNode, reply) -> {
+          SnapshotPage page = SnapshotPage.readFrom(reply);
+          runStep(
+              writer,
+              Platform.Pool.MAINTENANCE,
+              () -> loadRows(page, loader),
+              isComplete -> {
+                if (isComplete) {
+                  live.getCounters().snapshotCopies().increment();
+                  completeBuild(writer, page.position());
+                } else {
+                  copySnapshotPage(writer, loader, page, sourceNode);
+                }
+              });
+        },
+        _ -> abortTransfer(writer));
+  }
+
+  /** Returns whether {@code page} is the last one. */
+  private static boolean loadRows(SnapshotPage page, PartLoader loader) {
+    new ProjectedChanges()
+        .readChanges(
+            Slice.of(page.rows()),
+            row -> {
+              if (row.isVertex()) {
+                loader.addVertex(row.source, row.getVertexVersion(), row.after);
+              } else {
+                loader.addEdge(
+                    row.getOwner(),
+                    row.getDirection(),
+                    row.label,
+                    row.getNeighbor(),
+                    row.key,
+                    row.timestampMs,
+                    row.edgeVersion,
+                    row.after);
+              }
+            });
+    boolean isLast = page.nextRowPosition().length == 0;
+    if (isLast) {
+      loader.finish();
+    }
+    return isLast;
+  }
+
+  private void completeBuild(PartWriter writer, PartPosition position) {
+    installWriter(writer, position);
+    live.requestNextRound();
+    startFetch(Topology.NO_NODE);
+  }
+
+  private void startFetch(int firstNode) {
+    PartCoverage state = part.getState();
+    if (isTransferring || state == null || !live.isFed()) {
+      return;
+    }
+    beginTransfer(() -> {});
+    PartPosition position = state.getPosition();
+    callReplica(
+        firstNode,
+        MessageType.READ_INDEX_LOG,
+        new LogRequest(live.getLayout().getSchema(), minEpoch, position.index(), position.term())
+            ::writeTo,
+        this::applyFetchedRun,
+        code -> {
+          PartCoverage current = part.getState();
+          if (code == LogRequest.NEEDS_SNAPSHOT
+              && current != null
+              && current.getPosition().index() == position.index()) {
+            discardPart("no replica has the log that follows it");
+          }
+          endTransfer();
+        });
+  }
+
+  private void applyFetchedRun(int sourceNode, WireReader reply) {
+    boolean hasMore = reply.readBoolean();
+    Slice run = Slice.of(reply.readRaw(reply.remaining()));
+    PartWriter writer = part.takeWriter();
+    PartPosition start = requireNonNull(part.getState()).getPosition();
+    runStep(
+        writer,
+        Platform.Pool.MAINTENANCE,
+        () -> Optional.ofNullable(new RunApplier().applyRun(run, start, writer)),
+        position -> {
+          if (position.isEmpty()) {
+            discardPart("the shard has another history");
+            abortTransfer(writer);
+            return;
+          }
+          installWriter(writer, position.get());
+          if (hasMore) {
+            startFetch(sourceNode);
+          } else {
+            live.requestNextRound();
+          }
+        });
+  }
+
+  /** Calls {@code onFailure} also if the transfer has become obsolete. */
+  private void callReplica(
+      int firstNode,
+      MessageType type,
+      Consumer<WireWriter> request,
+      BiConsumer<Integer, WireReader> onReply,
+      Consumer<ErrorCode> onFailure) {
+    ShardCall call =
+        new ShardCall() {
+          @Override
+          protected void writeRequest(WireWriter output) {
+            request.accept(output);
+          }
+
+          @Override
+          protected void onReply(WireReader reply) {
+            isSourceMissing = false;
+            live.getCounters().fetchedBytes().increment(reply.remaining());
+            if (canContinue()) {
+              onReply.accept(getNodeId(), reply);
+            } else {
+              onFailure.accept(ErrorCode.UNAVAILABLE);
+            }
+          }
+
+          @Override
+          protected void onFailure(ErrorDetail error) {
+            // A part that has just caught up still awaits its first reports.
+            isSourceMissing =
+                error.getCode() != LogRequest.NEEDS_SNAPSHOT
+                    && loop.getNowNs() - installTimeNs > STALL_TIMEOUT_NS;
+            retryTimeNs = loop.getNowNs() + RETRY_DELAY_NS;
+            onFailure.accept(canContinue() ? error.getCode() : ErrorCode.UNAVAILABLE);
+          }
+        };
+    loop.getCalls()
+        .callNodeThenAnyReplica(firstNode, shard, type, loop.getNowNs() + CALL_TIMEOUT_NS, call);
+  }
+
+  /** Runs {@code step}, which uses {@code writer}, in the background. */
+  private <T> void runStep(
+      PartWriter writer, Platform.Pool pool, Callable<T> step, Consumer<T> onSuccess) {
+    live.retain();
+    loop.runInBackground(
+        pool,
+        step,
+        result -> {
+          if (canContinue()) {
+            onSuccess.accept(result);
+          } else {
+            abortTransfer(writer);
+          }
+          live.release();
+        },
+        failure -> {
+          loop.getNode().getFailures().recordFailure("the index of shard " + shard, failure);
+          retryTimeNs = loop.getNowNs() + RETRY_DELAY_NS;
+          discardPart("applying to it failed");
+          abortTransfer(writer);
+          live.release();
+        });
+  }
+
+  private boolean canContinue() {
+    return !isTransferObsolete && live.isFed();
+  }
+
+  private void beginTransfer(Runnable onEnded) {
+    isTransferring = true;
+    isTransferObsolete = false;
+    onTransferEnded = onEnded;
+  }
+
+  private void installWriter(PartWriter writer, PartPosition position) {
+    part.installWriter(writer, position, minEpoch);
+    installTimeNs = loop.getNowNs();
+    live.notifyProgress();
+    endTransfer();
+  }
+
+  private void abortTransfer(PartWriter writer) {
+    // The memory of an index that is no longer fed is freed as a whole, perhaps already.
+    if (live.isFed()) {
+      part.dropWriter(writer);
+    }
+    endTransfer();
+  }
+
+  private void endTransfer() {
+    isTransferring = false;
+    loop.runAtCycleEnd(onTransferEnded);
+  }
+
+  private void discardPart(String reason) {
+    if (part.getState() != null) {
+      LOG.info("Discarded the traversal index of shard {}, because {}", shard, reason);
+    }
+    isTransferObsolete = true;
+    part.discard();
+    file.markObsolete();
+  }
+}

@@ -1,0 +1,135 @@
+package io.raftgraph.engine.index.feed;
+
+import io.raftgraph.engine.index.coverage.PartCoverage;
+import io.raftgraph.engine.index.coverage.Rounds;
+import io.raftgraph.engine.index.message.FeedProbe;
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.Messenger;
+import io.raftgraph.engine.runtime.Topology;
+import io.raftgraph.engine.wire.MessageType;
+import io.raftgraph.protocol.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/**
+ * Sends the probes to one loop's share of the voters. A probe serves all shards of its node and all
+ * reads of this one, and probes are a minimum interval apart, so their cost has a limit that does
+ * not depend on the read rate. Owned by that loop, except for {@link #wake}.
+ */
+final class Prober {
+  private static final long MIN_INTERVAL_NS = TimeUnit.MICROSECONDS.toNanos(200);
+
+  /** A busy node's interval grows with the cluster, like the gap between its frames. */
+  private static final long BUSY_INTERVAL_PER_NODE_NS = TimeUnit.MICROSECONDS.toNanos(100);
+
+  private static final long MIN_BUSY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(1);
+  private static final long MAX_BUSY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(4);
+
+  /** Followers supply a shard whose leader is this much slower than twice their round trip. */
+  private static final long LEADER_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(3);
+
+  private record Target(ProbedNode node, List<ShardPart> parts) {}
+
+  private final EngineLoop loop;
+  private final LiveIndex live;
+  private final Rounds rounds;
+  private final AtomicBoolean isScheduled = new AtomicBoolean();
+  private final Runnable sendTask = this::sendProbes;
+  private final FeedProbe probe = new FeedProbe();
+  private List<Target> targets = List.of();
+  private long votersVersion;
+
+  Prober(EngineLoop loop, LiveIndex live, Rounds rounds) {
+    this.loop = loop;
+    this.live = live;
+    this.rounds = rounds;
+  }
+
+  /** Must follow each rise of the requested round. Thread-safe. */
+  void wake() {
+    if (!isScheduled.get() && isScheduled.compareAndSet(false, true)) {
+      loop.execute(sendTask);
+    }
+  }
+
+  private void sendProbes() {
+    if (votersVersion != live.getVotersVersion()) {
+      votersVersion = live.getVotersVersion();
+      targets = listTargets();
+    }
+    long requestedRound = rounds.getRequestedRound();
+    int probeCount = 0;
+    for (Target target : targets) {
+      long round = target.node().beginProbe(rounds, loop.getNowNs());
+      if (round > 0 && loop.getTopology().isConnected(target.node().nodeId)) {
+        sendProbe(target, round);
+        probeCount++;
+      }
+    }
+    if (probeCount > 0) {
+      live.getCounters().probes().increment(probeCount);
+      loop.schedule(getIntervalNs(), sendTask);
+      return;
+    }
+    // A node that was skipped gets its probe after a waiting read has requested another round.
+    isScheduled.set(false);
+    if (rounds.getRequestedRound() != requestedRound) {
+      wake();
+    }
+  }
+
+  private void sendProbe(Target target, long round) {
+    int nodeId = target.node().nodeId;
+    long overdueTimeNs = loop.getNowNs() - LEADER_TIMEOUT_NS - 2 * target.node().getRoundTripNs();
+    WireWriter output =
+        loop.getMessenger().sendToLoop(nodeId, Messenger.ANY_LOOP, MessageType.INDEX_PROBE);
+    live.createProbeHeader(round).writeTo(output);
+    for (ShardPart part : target.parts()) {
+      PartCoverage state = part.getState();
+      if (state != null) {
+        int leaderNode = part.getLeaderNode();
+        probe.shard = part.getShard();
+        probe.appliedIndex = state.getPosition().index();
+        probe.needsEntries =
+            leaderNode == nodeId
+                || leaderNode == Topology.NO_NODE
+                || !loop.getTopology().isConnected(leaderNode)
+                || live.getProbedNode(leaderNode).getUnansweredSinceNs() < overdueTimeNs;
+        probe.writeTo(output);
+      }
+    }
+  }
+
+  private long getIntervalNs() {
+    int nodeCount = loop.getTopology().getClusterMap().getNodesCount();
+    return loop.getNode().getPlatform().isBusy()
+        ? Math.clamp(
+            nodeCount * BUSY_INTERVAL_PER_NODE_NS, MIN_BUSY_INTERVAL_NS, MAX_BUSY_INTERVAL_NS)
+        : MIN_INTERVAL_NS;
+  }
+
+  private List<Target> listTargets() {
+    int loopCount = loop.getNode().getLoops().size();
+    Map<Integer, Target> targetsByNode = new TreeMap<>();
+    for (ShardPart part : live.getParts()) {
+      PartCoverage state = part.getState();
+      if (state == null) {
+        continue;
+      }
+      for (int nodeId : state.getPosition().configuration().voters()) {
+        if (nodeId % loopCount == loop.getIndex()) {
+          targetsByNode
+              .computeIfAbsent(
+                  nodeId, _ -> new Target(live.getProbedNode(nodeId), new ArrayList<>()))
+              .parts()
+              .add(part);
+        }
+      }
+    }
+    return List.copyOf(targetsByNode.values());
+  }
+}

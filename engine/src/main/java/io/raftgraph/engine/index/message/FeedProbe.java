@@ -1,0 +1,47 @@
+package io.raftgraph.engine.index.message;
+
+import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.protocol.wire.WireWriter;
+
+/**
+ * The body of {@link MessageType#INDEX_PROBE}: a {@link Header}, and then one request per shard. An
+ * instance is a reusable view of one request.
+ */
+public final class FeedProbe {
+  /**
+   * Starts a probe, and is echoed at the start of its {@link MessageType#INDEX_REPORT}.
+   *
+   * @param incarnation distinguishes the reports for an earlier index of the node
+   * @param layoutFingerprint a replica that knows another layout sends no entries
+   */
+  public record Header(long incarnation, long round, long layoutFingerprint) {
+    public void writeTo(WireWriter output) {
+      output.writeLong(incarnation).writeLong(round).writeLong(layoutFingerprint);
+    }
+
+    public static Header readFrom(WireReader input) {
+      return new Header(input.readLong(), input.readLong(), input.readLong());
+    }
+  }
+
+  public int shard;
+
+  /** Whether the report must hold the entries after {@link #appliedIndex}, and the tail. */
+  public boolean needsEntries;
+
+  public long appliedIndex;
+
+  public void writeTo(WireWriter output) {
+    output.writeVarint(2L * shard + (needsEntries ? 1 : 0));
+    if (needsEntries) {
+      output.writeVarint(appliedIndex);
+    }
+  }
+
+  public void readFrom(WireReader input) {
+    int shardAndFlag = input.readVarint32();
+    shard = shardAndFlag / 2;
+    needsEntries = shardAndFlag % 2 == 1;
+    appliedIndex = needsEntries ? input.readVarint() : 0;
+  }
+}

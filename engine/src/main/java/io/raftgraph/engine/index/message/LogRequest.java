@@ -1,0 +1,29 @@
+package io.raftgraph.engine.index.message;
+
+import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.v1.Schema;
+import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.protocol.wire.WireWriter;
+
+/**
+ * The request of {@link MessageType#READ_INDEX_LOG}, for the entries after ({@code index}, {@code
+ * term}). The reply is whether more entries follow, and an {@link EntryRun}.
+ *
+ * @param minEpoch the epoch of the shard's last rebuild
+ */
+public record LogRequest(Schema layout, int minEpoch, long index, long term) {
+  /** The replica no longer holds the next entry, or its history lacks the index's last one. */
+  public static final ErrorCode NEEDS_SNAPSHOT = ErrorCode.TOKEN_EXPIRED;
+
+  public void writeTo(WireWriter output) {
+    output.writeMessage(layout).writeVarint(minEpoch).writeVarint(index).writeVarint(term);
+  }
+
+  public static LogRequest readFrom(WireReader input) {
+    return new LogRequest(
+        input.readMessage(Schema.parser()),
+        input.readVarint32(),
+        input.readVarint(),
+        input.readVarint());
+  }
+}

@@ -1,0 +1,102 @@
+package io.raftgraph.engine.index.source;
+
+import io.raftgraph.engine.background.BackgroundQueue;
+import io.raftgraph.engine.retention.RetentionFloor;
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.Node;
+import io.raftgraph.engine.shard.NodeReplicas;
+import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.engine.shard.ReplicaListener;
+import io.raftgraph.engine.shard.Replicas;
+import io.raftgraph.graph.schema.IndexLayout;
+import io.raftgraph.raft.Entry;
+import io.raftgraph.storage.segment.LogEntry;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link RecentEntries} of a node's replicas, and the layout that they serve. Thread-safe. */
+public final class FeedSource implements ReplicaListener {
+  private static final long FLOOR_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
+
+  /** A layout with its fingerprint, which is expensive to compute. */
+  record Declaration(IndexLayout layout, long fingerprint) {}
+
+  private final AtomicReferenceArray<@Nullable RecentEntries> entriesByShard;
+  private volatile Declaration declaration = new Declaration(IndexLayout.EMPTY, 0);
+
+  /** {@code historyQueues} creates the serial queue that paces one loop's reads of files. */
+  public FeedSource(
+      Node node, NodeReplicas replicas, Supplier<BackgroundQueue> historyQueues, int pageBytes) {
+    entriesByShard =
+        new AtomicReferenceArray<>(node.getControlLoop().getTopology().getShardCount());
+    for (EngineLoop loop : node.getLoops()) {
+      Replicas loopReplicas = replicas.get(loop);
+      loopReplicas.addListener(this);
+      ProbeHandler.install(loop.getMessenger(), replicas.getViews(), this);
+      HistoryHandler.install(loop, loopReplicas, historyQueues.get(), pageBytes);
+      loop.scheduleRepeating(
+          FLOOR_INTERVAL_NS, () -> loopReplicas.getAll().forEach(this::updateFloor));
+    }
+  }
+
+  public void setLayout(IndexLayout layout) {
+    declaration = new Declaration(layout, layout.getFingerprint());
+  }
+
+  Declaration getDeclaration() {
+    return declaration;
+  }
+
+  /** Returns null unless this node has a replica of {@code shard}. */
+  @Nullable RecentEntries findEntries(int shard) {
+    return shard < entriesByShard.length() ? entriesByShard.get(shard) : null;
+  }
+
+  @Override
+  public void onOpened(Replica replica) {
+    if (!replica.isMetadataGroup()) {
+      entriesByShard.set(replica.getShard(), new RecentEntries());
+      onStateReplaced(replica);
+    }
+  }
+
+  @Override
+  public void onClosed(Replica replica) {
+    if (!replica.isMetadataGroup()) {
+      entriesByShard.set(replica.getShard(), null);
+    }
+  }
+
+  @Override
+  public void onEntryCommitted(Replica replica, Entry entry) {
+    RecentEntries entries = findEntries(replica.getShard());
+    if (entries != null && declaration.layout().isEmpty()) {
+      entries.restartAfter(entry.index(), entry.term());
+    } else if (entries != null) {
+      entries.appendEntry(entry);
+    }
+  }
+
+  @Override
+  public void onEntriesCopied(Replica replica, Supplier<List<LogEntry>> entries) {
+    onStateReplaced(replica);
+  }
+
+  @Override
+  public void onStateReplaced(Replica replica) {
+    RecentEntries entries = findEntries(replica.getShard());
+    if (entries != null) {
+      entries.restartAfter(replica.getAppliedIndex(), replica.getAppliedState().getTerm());
+    }
+  }
+
+  private void updateFloor(Replica replica) {
+    RecentEntries entries = findEntries(replica.getShard());
+    if (entries != null && !declaration.layout().isEmpty()) {
+      entries.setFloorIndex(RetentionFloor.read(replica.getState()).index());
+    }
+  }
+}
