@@ -73,6 +73,10 @@ final class BatchStream extends ClientCall.Listener<byte[]> {
     }
     int callStart = message.beginDelimitedField(BatchRequest.CALLS_FIELD_NUMBER);
     message.writeVarintField(BatchCall.ID_FIELD_NUMBER, callId);
+    message.writeVarintField(BatchCall.RANK_FIELD_NUMBER, pending.getRank());
+    if (pending.wasOverloaded()) {
+      message.writeVarintField(BatchCall.WAS_REFUSED_FIELD_NUMBER, 1);
+    }
     if (pending.isGroup()) {
       int groupStart = message.beginDelimitedField(BatchCall.MULTI_READ_FIELD_NUMBER);
       for (PendingCall read : pending.reads) {

@@ -13,6 +13,7 @@ import io.grpc.stub.MetadataUtils;
 import io.raftgraph.protocol.ClusterIdHeader;
 import io.raftgraph.protocol.CompactResultsHeader;
 import io.raftgraph.protocol.PlanIdHeader;
+import io.raftgraph.protocol.PriorityHeader;
 import io.raftgraph.protocol.RackLocalHeader;
 import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.protocol.v1.NodeInfo;
@@ -46,7 +47,8 @@ final class ChannelPool {
       @Nullable ClientInterceptor interceptor,
       @Nullable String token,
       boolean isRackLocal,
-      boolean acceptsCompactResults) {
+      boolean acceptsCompactResults,
+      boolean isBulk) {
     this.loop = loop;
     this.interceptors = interceptor == null ? List.of() : List.of(interceptor);
     this.credentials = credentials;
@@ -55,6 +57,9 @@ final class ChannelPool {
     }
     if (acceptsCompactResults) {
       headers.put(CompactResultsHeader.KEY, CompactResultsHeader.FORMAT_VERSION);
+    }
+    if (isBulk) {
+      headers.put(PriorityHeader.KEY, PriorityHeader.BULK);
     }
     if (token != null) {
       headers.put(

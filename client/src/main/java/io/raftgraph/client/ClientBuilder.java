@@ -23,6 +23,7 @@ public final class ClientBuilder {
   @Nullable FallbackSslContext sslContext;
   @Nullable String token;
   @Nullable String rack;
+  boolean isBulk;
   @Nullable ClientThreads threads;
   Executor callbackExecutor = ForkJoinPool.commonPool();
   Duration timeout = Duration.ofSeconds(10);
@@ -74,6 +75,15 @@ public final class ClientBuilder {
     return this;
   }
 
+  /**
+   * Makes all reads and writes yield to those of other clients, as an import or a scan should. They
+   * then wait for spare capacity, for up to 2 s per attempt. Default: false.
+   */
+  public ClientBuilder setBulk(boolean isBulk) {
+    this.isBulk = isBulk;
+    return this;
+  }
+
   /** Shares {@code threads}, which the caller closes. By default a client starts its own thread. */
   public ClientBuilder setThreads(ClientThreads threads) {
     this.threads = threads;
@@ -119,7 +129,8 @@ public final class ClientBuilder {
   private <Q, R> R sendNodeCall(String address, MethodDescriptor<Q, R> method, Q request) {
     try (ClientThreads callThreads = new ClientThreads(1)) {
       ChannelPool channels =
-          new ChannelPool(callThreads.getNextLoop(), credentials, sslContext, token, false, false);
+          new ChannelPool(
+              callThreads.getNextLoop(), credentials, sslContext, token, false, false, isBulk);
       try {
         return UnaryCalls.sendCall(
                 channels.getChannel(address), method, request, timeout.toMillis())

@@ -1,6 +1,7 @@
 package io.raftgraph.client;
 
 import io.raftgraph.protocol.Errors;
+import io.raftgraph.protocol.RequestRanks;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.WriteRequest;
@@ -47,6 +48,7 @@ final class PendingCall {
   final long deadlineMs;
   private final long retryDeadlineMs;
   private final int memoryBytes;
+  private int rank;
 
   /**
    * With less time left, a retry on an overloaded node would only turn a refusal into a timeout.
@@ -106,6 +108,9 @@ final class PendingCall {
     this.handler = handler;
     memoryBytes = request.length + OVERHEAD_BYTES;
     attemptTimeMs = MonotonicClock.getTimeMs();
+    // The calls that one thread submits together probably belong to one operation.
+    rank =
+        RequestRanks.computeRank(attemptTimeMs + System.identityHashCode(Thread.currentThread()));
     deadlineMs = attemptTimeMs + timeoutMs;
     retryDeadlineMs = attemptTimeMs + Math.min(timeoutMs, MAX_RETRY_PERIOD_MS);
     overloadMarginMs = Math.min(timeoutMs / 10, MAX_BACKOFF_MS);
@@ -120,6 +125,7 @@ final class PendingCall {
     }
     PendingCall group = new PendingCall(first.type, first.vertexHash, NO_BYTES, timeoutMs, handler);
     group.reads = reads;
+    group.rank = first.rank;
     return group;
   }
 
@@ -140,6 +146,7 @@ final class PendingCall {
     PendingCall copy = new PendingCall(type, vertexHash, request, timeoutMs, copyHandler);
     copy.reads = reads;
     copy.usesIndex = usesIndex;
+    copy.rank = rank;
     copy.isCopy = true;
     copy.isHedged = true;
     return copy;
@@ -167,6 +174,10 @@ final class PendingCall {
     boolean isFirst = !original.isCompleted;
     original.isCompleted = true;
     return isFirst;
+  }
+
+  int getRank() {
+    return rank;
   }
 
   int getMemoryBytes() {

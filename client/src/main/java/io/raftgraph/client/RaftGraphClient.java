@@ -90,7 +90,8 @@ public final class RaftGraphClient implements AutoCloseable {
             options.sslContext,
             options.token,
             options.rack != null,
-            options.acceptsCompactResults);
+            options.acceptsCompactResults,
+            options.isBulk);
     tracker = new TopologyTracker(loop, channels, options.addresses, timeoutMs);
     dispatcher =
         new CallDispatcher(

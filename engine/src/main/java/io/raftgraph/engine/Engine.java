@@ -1,5 +1,8 @@
 package io.raftgraph.engine;
 
+import io.raftgraph.engine.admission.AdmissionSettings;
+import io.raftgraph.engine.admission.BackgroundShare;
+import io.raftgraph.engine.admission.RequestScheduler;
 import io.raftgraph.engine.background.BackgroundScheduler;
 import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.engine.index.IndexReads;
@@ -57,6 +60,7 @@ public final class Engine implements AutoCloseable {
   public static final List<Setting<?>> SETTINGS =
       Stream.of(
               ShardSettings.SETTINGS,
+              AdmissionSettings.SETTINGS,
               Queries.SETTINGS,
               Writes.SETTINGS,
               EdgeExpiry.SETTINGS,
@@ -78,6 +82,7 @@ public final class Engine implements AutoCloseable {
   private final ControlPlane controlPlane;
   private final IndexService indexService;
   private final List<StreamService> streamsByLoop;
+  private final List<RequestScheduler> schedulersByLoop;
 
   private Engine(
       NodeConfig config, Platform platform, MetadataImage image, @Nullable HardState founderState) {
@@ -88,7 +93,9 @@ public final class Engine implements AutoCloseable {
         Math.ceilDiv(
             config.settings().get(ShardSettings.ELECTION_TIMEOUT).toNanos(),
             PROBES_PER_ELECTION_TIMEOUT));
-    BackgroundScheduler scheduler = new BackgroundScheduler(platform);
+    BackgroundScheduler scheduler =
+        new BackgroundScheduler(platform, new BackgroundShare(node)::getShare);
+    schedulersByLoop = node.getLoops().stream().map(RequestScheduler::new).toList();
     replicas = new NodeReplicas(node, scheduler);
     if (founderState != null) {
       // In this order, a node that restarts with the map also remembers that it is a founder.
@@ -199,6 +206,10 @@ public final class Engine implements AutoCloseable {
 
   public MetadataStore getMetadataStore(EngineLoop loop) {
     return controlPlane.getStore(loop);
+  }
+
+  public RequestScheduler getRequestScheduler(EngineLoop loop) {
+    return schedulersByLoop.get(loop.getIndex());
   }
 
   public StreamService getStreamService(EngineLoop loop) {

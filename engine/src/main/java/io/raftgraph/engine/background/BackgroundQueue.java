@@ -90,7 +90,9 @@ public final class BackgroundQueue {
 
   /** Returns the present bytes per second, with growth and priorities applied. */
   public synchronized long getRate() {
-    long rate = Math.min(maxRate, (long) (baseRate * (1 + growthPerNs * backlogNs)));
+    // The share only delays the growth, so a backlog still ends under any load.
+    double factor = (1 + growthPerNs * backlogNs) * scheduler.getShare(priority, refillTimeNs);
+    long rate = Math.min(maxRate, (long) (baseRate * factor));
     return Math.max(1, rate / scheduler.getRateDivisor(priority, refillTimeNs));
   }
 

@@ -47,8 +47,8 @@ final class RepairBudgets {
 
   RepairBudgets(Settings settings, BackgroundScheduler scheduler) {
     configuredRate = settings.get(RepairSettings.RATE);
-    sending = scheduler.createQueue(Priority.CATCH_UP, configuredRate);
-    receiving = scheduler.createQueue(Priority.CATCH_UP, configuredRate);
+    sending = scheduler.createQueue(Priority.REPAIR, configuredRate);
+    receiving = scheduler.createQueue(Priority.REPAIR, configuredRate);
     backfill =
         scheduler.createQueue(Priority.MAINTENANCE, settings.get(RepairSettings.BACKFILL_RATE));
     scrub = scheduler.createQueue(Priority.MAINTENANCE, settings.get(RepairSettings.SCRUB_RATE));

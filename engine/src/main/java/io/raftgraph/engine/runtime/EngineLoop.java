@@ -63,6 +63,9 @@ public final class EngineLoop implements Executor {
   private final ArrayDeque<Runnable> cycleEndTasks = new ArrayDeque<>();
   private final ArrayDeque<Runnable> afterOutputTasks = new ArrayDeque<>();
   private final DeferredTasks deferredTasks = new DeferredTasks(this);
+  private final LoopDelay delay;
+  private final Runnable roundEndTask = this::endRound;
+  private final Runnable roundMarkerTask = () -> runAfterOutput(roundEndTask);
   private final Messenger messenger;
   private final ShardCalls calls;
   private long nowNs;
@@ -72,11 +75,15 @@ public final class EngineLoop implements Executor {
   private long extraTaskTimeNs;
   private int backlogCycleCount;
 
+  /** Whether the end of the round in progress is queued behind a backlog. */
+  private boolean isRoundEndQueued;
+
   EngineLoop(Node node, int index, Topology topology) {
     this.node = node;
     this.platform = node.getPlatform();
     this.index = index;
     this.topology = topology;
+    this.delay = node.getLoad().addLoop();
     this.random = platform.createRandom();
     refreshClock();
     this.messenger = new Messenger(this);
@@ -144,6 +151,7 @@ public final class EngineLoop implements Executor {
     long previousNs = nowNs;
     nowNs = platform.getMonotonicTimeNs();
     wallTimeMs = platform.getWallTimeMs();
+    delay.beginRound(nowNs);
     if (nowNs - previousNs > MIN_STALL_NS && hasRunCycle) {
       stallRecoveryEndNs = nowNs + STALL_RECOVERY_NS;
     }
@@ -263,7 +271,9 @@ public final class EngineLoop implements Executor {
    */
   public long runCycle() {
     beginCycle();
-    return endCycle();
+    long delayNs = endCycle();
+    measureDelay();
+    return delayNs;
   }
 
   /** The first part of {@link #runCycle}, which ends with the output. */
@@ -286,7 +296,7 @@ public final class EngineLoop implements Executor {
     }
   }
 
-  /** The rest of {@link #runCycle}. */
+  /** The second part of {@link #runCycle}, which runs reads. */
   public long endCycle() {
     try {
       runAfterOutputTasks();
@@ -306,6 +316,26 @@ public final class EngineLoop implements Executor {
     long deadlineNs = Math.min(timers.getNextDeadlineNs(), getRepeatingDeadlineNs());
     return Math.clamp(
         Math.min(deadlineNs, deferredTasks.getNextDeadlineNs()) - nowNs, 0, MAX_IDLE_NS);
+  }
+
+  /** The last part of {@link #runCycle}, after which the thread may sleep. */
+  public void measureDelay() {
+    if (isRoundEndQueued) {
+      return;
+    }
+    isRoundEndQueued = true;
+    if (extraTaskTimeNs > 0) {
+      submittedTasks.add(roundMarkerTask);
+    } else if (!afterOutputTasks.isEmpty()) {
+      roundMarkerTask.run();
+    } else {
+      endRound();
+    }
+  }
+
+  private void endRound() {
+    isRoundEndQueued = false;
+    delay.endRound(platform.getMonotonicTimeNs());
   }
 
   private long getRepeatingDeadlineNs() {

@@ -29,6 +29,7 @@ public final class Node {
   private final Routes routes;
   private final NodeFailures failures;
   private final List<Supplier<List<Problem>>> problemSources = new CopyOnWriteArrayList<>();
+  private final ClusterLoad load = new ClusterLoad();
   private final PeerHealth peerHealth;
   private final DiskStalls diskStalls;
   private final IndexNodes indexNodes;
@@ -42,7 +43,7 @@ public final class Node {
     this.platform = platform;
     this.failures = new NodeFailures(config.nodeId(), platform);
     addProblemSource(failures::listProblems);
-    this.peerHealth = new PeerHealth(config.nodeId(), platform);
+    this.peerHealth = new PeerHealth(config.nodeId(), platform, load);
     addProblemSource(peerHealth::listProblems);
     addProblemSource(this::listShutdownProblems);
     this.indexNodes = new IndexNodes(peerHealth, platform);
@@ -64,6 +65,10 @@ public final class Node {
     EngineLoop loop = loops.getFirst();
     new PeerProber(loop, peerHealth, new RelaySelector(loop, routes, peerHealth), idleIntervalNs)
         .start();
+  }
+
+  public ClusterLoad getLoad() {
+    return load;
   }
 
   public PeerHealth getPeerHealth() {

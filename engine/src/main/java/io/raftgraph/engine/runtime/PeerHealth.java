@@ -31,6 +31,7 @@ public final class PeerHealth {
 
   private final int ownNodeId;
   private final Platform platform;
+  private final ClusterLoad load;
 
   /** By node id. Copied on write. */
   private volatile @Nullable PeerRecord[] records = {};
@@ -46,7 +47,8 @@ public final class PeerHealth {
   /** When this node was last warm and busy. Only the prober uses it. */
   private long warmLoadTimeNs = PeerRecord.NEVER;
 
-  PeerHealth(int ownNodeId, Platform platform) {
+  PeerHealth(int ownNodeId, Platform platform, ClusterLoad load) {
+    this.load = load;
     this.ownNodeId = ownNodeId;
     this.platform = platform;
   }
@@ -109,7 +111,9 @@ public final class PeerHealth {
 
   boolean isSaturated(int nodeId) {
     if (nodeId == ownNodeId) {
-      return platform.getUtilization() >= SATURATED_UTILIZATION;
+      // Other processes can keep the utilization low, and so can admission itself.
+      return platform.getUtilization() >= SATURATED_UTILIZATION
+          || load.isOverloaded(platform.getMonotonicTimeNs());
     }
     PeerRecord record = findRecord(nodeId);
     return record != null && record.isSaturated;

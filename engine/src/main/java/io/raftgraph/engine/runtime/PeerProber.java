@@ -5,6 +5,7 @@ import io.raftgraph.engine.runtime.PeerHealth.State;
 import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.protocol.v1.NodeInfo;
 import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.protocol.wire.WireWriter;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -42,11 +43,13 @@ final class PeerProber implements Topology.Listener {
   private static final int MAX_SPARSE_PROBES_PER_TICK = 8;
 
   /** The receiver's ratio as the sender of a probe measures it, and the sender's own state. */
-  private record Report(double ratio, boolean isSlow, boolean isSaturated, boolean isCold) {}
+  private record Report(
+      double ratio, boolean isSlow, boolean isSaturated, boolean isCold, ClusterLoad.Report load) {}
 
   private final EngineLoop loop;
   private final Topology topology;
   private final PeerHealth health;
+  private final ClusterLoad load;
   private final RelaySelector relays;
   private final SlownessDetector detector = new SlownessDetector();
   private final long idleIntervalNs;
@@ -59,6 +62,7 @@ final class PeerProber implements Topology.Listener {
     this.loop = loop;
     this.topology = loop.getTopology();
     this.health = health;
+    this.load = loop.getNode().getLoad();
     this.relays = relays;
     this.idleIntervalNs = idleIntervalNs;
   }
@@ -70,6 +74,13 @@ final class PeerProber implements Topology.Listener {
         .register(loop.getMeterRegistry());
     Gauge.builder(
             "raftgraph.node.slow", () -> health.getState(loop.getNodeId()) == State.SLOW ? 1 : 0)
+        .register(loop.getMeterRegistry());
+    Gauge.builder(
+            "raftgraph.loop.delay",
+            () ->
+                load.createReport(loop.getNode().getPlatform().getMonotonicTimeNs()).delayNs()
+                    / 1e9)
+        .baseUnit("seconds")
         .register(loop.getMeterRegistry());
     for (EngineLoop target : loop.getNode().getLoops()) {
       target
@@ -132,7 +143,8 @@ final class PeerProber implements Topology.Listener {
             body.readVarint32() / 100.0,
             body.readBoolean(),
             body.readBoolean(),
-            body.readBoolean());
+            body.readBoolean(),
+            ClusterLoad.Report.read(body));
     Runnable recordReport = () -> recordContact(peerId, peer -> onReport(peer, report));
     if (target.equals(loop)) {
       recordReport.run();
@@ -173,6 +185,7 @@ final class PeerProber implements Topology.Listener {
     if (!reporters.isEmpty()) {
       referenceNs = (long) computeLowerMedian(reporters, peer -> peer.latencyNs);
     }
+    load.setPeerReports(reporters.stream().map(peer -> peer.load).toList());
     boolean hasOwnStateChanged = updateOwnState(reporters);
     for (PeerRecord peer : peers) {
       peer.onTick(loop.getNowNs(), TICK_NS, referenceNs);
@@ -263,16 +276,18 @@ final class PeerProber implements Topology.Listener {
   /** Probes the peer's loops in turn, because one of them may be slow by itself. */
   private void sendProbe(PeerRecord peer) {
     peer.onProbeSent(loop.getNowNs());
-    loop.getMessenger()
-        .sendToLoop(
-            peer.nodeId,
-            Math.floorMod(peer.probeCount, loop.getNode().getLoops().size()),
-            MessageType.PROBE)
-        .writeVarint(loop.getNowNs())
-        .writeVarint(Math.round(100 * peer.computeRatio(referenceNs)))
-        .writeBoolean(health.getState(loop.getNodeId()) == State.SLOW)
-        .writeBoolean(health.isSaturated(loop.getNodeId()))
-        .writeBoolean(health.isCold(loop.getNodeId()));
+    WireWriter probe =
+        loop.getMessenger()
+            .sendToLoop(
+                peer.nodeId,
+                Math.floorMod(peer.probeCount, loop.getNode().getLoops().size()),
+                MessageType.PROBE)
+            .writeVarint(loop.getNowNs())
+            .writeVarint(Math.round(100 * peer.computeRatio(referenceNs)))
+            .writeBoolean(health.getState(loop.getNodeId()) == State.SLOW)
+            .writeBoolean(health.isSaturated(loop.getNodeId()))
+            .writeBoolean(health.isCold(loop.getNodeId()));
+    load.createReport(loop.getNowNs()).write(probe);
     relays.probeOtherPath(peer, isUnresponsive(peer));
   }
 
@@ -280,6 +295,7 @@ final class PeerProber implements Topology.Listener {
     peer.reportedRatio = report.ratio();
     peer.announcesSlow = report.isSlow();
     peer.isSaturated = report.isSaturated();
+    peer.load = report.load();
     peer.setCold(report.isCold(), loop.getNowNs());
     peer.reportTimeNs = loop.getNowNs();
   }

@@ -32,6 +32,7 @@ final class PeerRecord {
 
   boolean sharesShard;
   boolean announcesSlow;
+  ClusterLoad.Report load = ClusterLoad.Report.IDLE;
 
   /** This node's {@link #computeRatio ratio} as the peer measures it. */
   double reportedRatio = 1;

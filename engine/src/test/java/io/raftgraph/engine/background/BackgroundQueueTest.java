@@ -16,9 +16,24 @@ class BackgroundQueueTest {
   private final RecordingPlatform platform = new RecordingPlatform();
   private final List<EngineLoop> loops = platform.createLoops(3, 2);
   private final EngineLoop loop = loops.getFirst();
-  private final BackgroundScheduler scheduler = new BackgroundScheduler(platform);
+  private double share = 1;
+  private final BackgroundScheduler scheduler = new BackgroundScheduler(platform, _ -> share);
   private final BackgroundQueue queue = scheduler.createQueue(Priority.CATCH_UP, 1000);
   private final List<String> startedTasks = new ArrayList<>();
+
+  @Test
+  void shareSlowsOnlyYieldingQueuesAndGrowthOutlastsIt() {
+    share = 0.125;
+    assertThat(queue.getRate()).isEqualTo(125);
+    assertThat(scheduler.createQueue(Priority.CHECKPOINT, 1000).getRate()).isEqualTo(1000);
+
+    queue.setRateGrowth(Duration.ofMillis(10), 4000);
+    queue.submitTask(loop, 1_000_000, createTask("first"));
+    queue.submitTask(loop, 0, createTask("second"));
+    runCycles(400);
+
+    assertThat(queue.getRate()).isEqualTo(4000);
+  }
 
   @Test
   void taskStartsWhenTheEarlierBytesAreCovered() {

@@ -13,7 +13,7 @@ class RepairBudgetsTest {
   private final RepairBudgets budgets =
       new RepairBudgets(
           new Settings(Map.of("repair.rate", "16000B"), RepairSettings.SETTINGS),
-          new BackgroundScheduler(new RecordingPlatform()));
+          new BackgroundScheduler(new RecordingPlatform(), _ -> 1));
 
   @Test
   void sendingYieldsToALateLoopAndRecovers() {

@@ -1,6 +1,7 @@
 package io.raftgraph.server.api;
 
 import com.google.protobuf.MessageLite;
+import io.raftgraph.engine.admission.ScheduledRequest;
 import io.raftgraph.engine.runtime.Endpoints;
 import io.raftgraph.engine.runtime.RequestContext;
 import io.raftgraph.protocol.Errors;
@@ -14,7 +15,8 @@ import io.raftgraph.server.security.Principal;
 import org.jspecify.annotations.Nullable;
 
 /** One unary request from its arrival to its answer. Subclasses deliver the answer. */
-public abstract class ApiCall implements RequestContext, Endpoints.Decoder {
+public abstract class ApiCall extends ScheduledRequest
+    implements RequestContext, Endpoints.Decoder {
   private static final ErrorDetail UNREAD_RESPONSES =
       Errors.createDetail(
           ErrorCode.OVERLOADED,
@@ -28,8 +30,9 @@ public abstract class ApiCall implements RequestContext, Endpoints.Decoder {
   /** The size that admission control holds for this call, or -1 if it was not admitted. */
   int admittedBytes = -1;
 
-  @Nullable ActiveLimit activeLimit;
-  long activationNs;
+  /** The encoded request while it is queued. */
+  byte @Nullable [] queuedRequest;
+
   FieldSelection selection = FieldSelection.ALL;
   private boolean isCompleted;
 
@@ -60,6 +63,16 @@ public abstract class ApiCall implements RequestContext, Endpoints.Decoder {
   /** Returns the fields of the response that the request selected. */
   protected final FieldSelection getSelection() {
     return selection;
+  }
+
+  @Override
+  protected final void startQueued() {
+    dispatcher.startQueuedRequest(this);
+  }
+
+  @Override
+  protected final void refuseQueued() {
+    fail(RequestDispatcher.OVERLOADED);
   }
 
   @Override

@@ -121,6 +121,7 @@ final class MultiRead {
 
     Read(ApiMethod method, int fieldNumber, int requestOffset, int requestLength) {
       super(MultiRead.this.dispatcher, method, call.principal);
+      inheritPriority(call);
       this.resultFieldNumber = fieldNumber;
       this.requestOffset = requestOffset;
       this.requestLength = requestLength;

@@ -1,7 +1,11 @@
 package io.raftgraph.server.api;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
+import io.raftgraph.engine.admission.RequestPriority;
+import io.raftgraph.engine.admission.RequestScheduler;
 import io.raftgraph.engine.runtime.Endpoints;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Settings;
@@ -19,7 +23,6 @@ import io.raftgraph.server.json.FieldSelection;
 import io.raftgraph.server.loop.Pacer;
 import io.raftgraph.server.loop.ServerLoop;
 import java.util.Arrays;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,37 +43,20 @@ public final class RequestDispatcher {
   /** The encoded requests of all loops take at most this fraction of the heap. */
   private static final int HEAP_DIVISOR = 32;
 
-  /** Leaves room for all writes that arrive during a failover. */
-  private static final long PRIORITY_WRITE_FACTOR = 4;
-
   public static final ErrorDetail OVERLOADED =
       Errors.createDetail(
           ErrorCode.OVERLOADED, "the node has too many requests in progress; retry with backoff");
 
-  private record QueuedCall(ApiCall call, byte[] request) {}
-
   private final ServerLoop loop;
   private final Endpoints nodeEndpoints;
   private final AdmissionControl admission;
-  private final ActiveLimit activeLimit;
-
-  /**
-   * These writes bypass the queue, so the backlog after a failover does not prolong their outage.
-   */
-  private final ActiveLimit priorityWriteLimit;
-
   private final RequestMetrics.Recorder recorder;
   private final Pacer pacer;
-  private final RequestQueue<QueuedCall> queue = new RequestQueue<>();
   private final WireReader reader = new WireReader();
 
-  /** Linking a lambda at the first backlog would discard the compiled request path. */
-  private final Runnable drainTask = this::drainQueue;
+  /** Null until the first read or write after the start of the engine. */
+  private @Nullable RequestScheduler scheduler;
 
-  private final Runnable drainTimerTask = this::onDrainTimer;
-
-  private boolean isDrainRequested;
-  private boolean isDrainTimerScheduled;
   private volatile boolean isStopping;
   private long nowNs;
   private boolean isEngineClockCurrent;
@@ -87,9 +73,6 @@ public final class RequestDispatcher {
     this.nodeEndpoints = nodeEndpoints;
     long heapShare =
         Runtime.getRuntime().maxMemory() / HEAP_DIVISOR / settings.get(ServerSettings.EVENT_LOOPS);
-    this.activeLimit = new ActiveLimit(settings.get(ServerSettings.MAX_ACTIVE_REQUESTS));
-    this.priorityWriteLimit =
-        new ActiveLimit(PRIORITY_WRITE_FACTOR * settings.get(ServerSettings.MAX_ACTIVE_REQUESTS));
     this.admission =
         new AdmissionControl(
             settings.get(ServerSettings.MAX_PENDING_REQUESTS),
@@ -132,81 +115,52 @@ public final class RequestDispatcher {
       call.fail(createSizeError(length + " bytes", Limits.MAX_REQUEST_BYTES));
     } else if (call.method.requestPrototype() instanceof MultiReadRequest) {
       MultiRead.startReads(this, call, new WireReader(bytes, offset, length));
-    } else if (!admitRequest(length)) {
+    } else if (!admitRequest(call, length)) {
       call.fail(OVERLOADED);
     } else {
       call.admittedBytes = length;
-      if (call.method.role() != AccessRole.ROLE_READ
-          && call.method.role() != AccessRole.ROLE_WRITE) {
-        // Routing, status and group heartbeats must work during an overload.
-        handleRequest(call, bytes, offset, length);
-      } else if (call.method.role() == AccessRole.ROLE_WRITE
-          && priorityWriteLimit.tryActivate(nowNs)) {
-        activateRequest(priorityWriteLimit, call, bytes, offset, length);
-      } else if (!queue.hasRecentRequest() && activeLimit.tryActivate(nowNs)) {
-        activateRequest(activeLimit, call, bytes, offset, length);
-      } else {
-        queueRequest(call, Arrays.copyOfRange(bytes, offset, offset + length));
-      }
+      scheduleRequest(call, bytes, offset, length);
     }
   }
 
-  /**
-   * Separate from {@link #dispatch}, whose compiled code the first allocation here would discard.
-   */
-  private void queueRequest(ApiCall call, byte[] request) {
-    queue.add(nowNs, new QueuedCall(call, request));
-    requestDrain();
-  }
-
-  /** Admits a request, at the cost of the oldest queued ones if a limit is reached. */
-  private boolean admitRequest(int length) {
+  /** Admits a request, at the cost of less urgent queued ones if a limit is reached. */
+  private boolean admitRequest(ApiCall call, int length) {
     while (!admission.tryAdmit(length)) {
-      if (queue.isEmpty()) {
+      if (scheduler == null
+          || !scheduler.tryDisplaceRequest(
+              isScheduled(call) ? call.getPriority() : RequestPriority.LIVE)) {
         return false;
       }
-      queue.removeOldest().call().fail(OVERLOADED);
     }
     return true;
   }
 
-  private void activateRequest(
-      ActiveLimit limit, ApiCall call, byte[] bytes, int offset, int length) {
-    call.activeLimit = limit;
-    call.activationNs = nowNs;
+  /** Routing, status and group heartbeats must work during an overload. */
+  private static boolean isScheduled(ApiCall call) {
+    return !call.method.isNodeMethod()
+        && (call.method.role() == AccessRole.ROLE_READ
+            || call.method.role() == AccessRole.ROLE_WRITE);
+  }
+
+  private void scheduleRequest(ApiCall call, byte[] bytes, int offset, int length) {
+    if (isScheduled(call) && loop.hasEngine()) {
+      EngineLoop engineLoop = activateEngineLoop();
+      if (scheduler == null) {
+        scheduler = loop.getEngine().getRequestScheduler(engineLoop);
+      }
+      if (!scheduler.tryStartRequest(call, call.method.role() == AccessRole.ROLE_WRITE)) {
+        call.queuedRequest = Arrays.copyOfRange(bytes, offset, offset + length);
+        scheduler.queueRequest(call);
+        return;
+      }
+    }
     handleRequest(call, bytes, offset, length);
   }
 
-  private void requestDrain() {
-    if (!isDrainRequested && !queue.isEmpty()) {
-      isDrainRequested = true;
-      loop.getIoLoop().execute(drainTask);
-    }
-  }
-
-  private void onDrainTimer() {
-    isDrainTimerScheduled = false;
-    requestDrain();
-  }
-
-  private void drainQueue() {
-    beginRequests();
-    queue.deferBacklog(nowNs);
-    while (queue.hasExpiredRequest(nowNs)) {
-      queue.removeOldest().call().fail(OVERLOADED);
-    }
-    while (!queue.isEmpty()
-        && (queue.hasRecentRequest() || activeLimit.hasSpareCapacity(nowNs))
-        && activeLimit.tryActivate(nowNs)) {
-      QueuedCall next = queue.removeNext();
-      activateRequest(activeLimit, next.call(), next.request(), 0, next.request().length);
-    }
-    isDrainRequested = false;
-    // Stalled requests leave the active limit without completing.
-    if (!queue.isEmpty() && !isDrainTimerScheduled) {
-      isDrainTimerScheduled = true;
-      loop.getIoLoop().schedule(drainTimerTask, ActiveLimit.EPOCH_NS / 4, TimeUnit.NANOSECONDS);
-    }
+  void startQueuedRequest(ApiCall call) {
+    byte[] request = requireNonNull(call.queuedRequest);
+    call.queuedRequest = null;
+    handleRequest(call, request, 0, request.length);
   }
 
   private void handleRequest(ApiCall call, byte[] bytes, int offset, int length) {
@@ -257,22 +211,22 @@ public final class RequestDispatcher {
   }
 
   private Endpoints selectEndpoints(ApiMethod method) {
-    if (method.isNodeMethod()) {
-      return nodeEndpoints;
-    }
+    return method.isNodeMethod() ? nodeEndpoints : activateEngineLoop().getEndpoints();
+  }
+
+  private EngineLoop activateEngineLoop() {
     EngineLoop engineLoop = loop.getEngineLoop();
     if (!isEngineClockCurrent) {
       isEngineClockCurrent = true;
       engineLoop.refreshClock();
     }
     engineLoop.markActive();
-    return engineLoop.getEndpoints();
+    return engineLoop;
   }
 
   void onCompleted(ApiCall call, @Nullable ErrorDetail error) {
-    if (call.activeLimit != null) {
-      call.activeLimit.deactivate(call.activationNs);
-      requestDrain();
+    if (scheduler != null) {
+      scheduler.finishRequest(call);
     }
     if (call.admittedBytes >= 0) {
       admission.release(call.admittedBytes);

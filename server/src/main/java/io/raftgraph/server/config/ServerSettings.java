@@ -83,11 +83,6 @@ public final class ServerSettings {
           "peer.send_buffer_size",
           "32MiB",
           "Unsent bytes per peer connection above which messages are dropped.");
-  public static final Setting<Integer> MAX_ACTIVE_REQUESTS =
-      Setting.ofCount(
-          "admission.max_active_requests",
-          512,
-          "Per event loop: unanswered requests that started in the last 200 ms, besides as many writes. Further ones wait for up to 1 s.");
   public static final Setting<Duration> CYCLE_INTERVAL =
       Setting.ofDuration(
           "node.cycle_interval",
@@ -156,8 +151,7 @@ public final class ServerSettings {
       Collections.addAll(definitions, listener.listenAddress(), listener.advertisedAddress());
     }
     Collections.addAll(definitions, CONNECTION_IDLE_TIMEOUT, PEER_SEND_BUFFER_SIZE);
-    Collections.addAll(
-        definitions, MAX_ACTIVE_REQUESTS, MAX_PENDING_REQUESTS, MAX_PENDING_SIZE, CYCLE_INTERVAL);
+    Collections.addAll(definitions, MAX_PENDING_REQUESTS, MAX_PENDING_SIZE, CYCLE_INTERVAL);
     Collections.addAll(
         definitions, TLS_CERTIFICATE, TLS_PRIVATE_KEY, TLS_CA_CERTIFICATE, ROOT_TOKEN_HASH);
 

@@ -12,6 +12,11 @@ final class BatchCallReader {
       (BatchRequest.CALLS_FIELD_NUMBER << 3) | WireFormat.WIRETYPE_LENGTH_DELIMITED;
   private static final int ID_TAG = (BatchCall.ID_FIELD_NUMBER << 3) | WireFormat.WIRETYPE_VARINT;
 
+  private static final int RANK_TAG =
+      (BatchCall.RANK_FIELD_NUMBER << 3) | WireFormat.WIRETYPE_VARINT;
+  private static final int WAS_REFUSED_TAG =
+      (BatchCall.WAS_REFUSED_FIELD_NUMBER << 3) | WireFormat.WIRETYPE_VARINT;
+
   private final WireReader batch = new WireReader();
   private final WireReader call = new WireReader();
 
@@ -19,6 +24,8 @@ final class BatchCallReader {
   int callOffset;
 
   long id;
+  int rank;
+  boolean wasRefused;
 
   /** The field number of the call's request, or 0 unless the call has exactly one. */
   int requestField;
@@ -47,12 +54,18 @@ final class BatchCallReader {
     int length = batch.readVarint32();
     call.wrap(batch.array(), batch.skip(length), length);
     id = 0;
+    rank = 0;
+    wasRefused = false;
     requestField = 0;
     int otherFieldCount = 0;
     while (call.hasRemaining()) {
       int tag = call.readVarint32();
       if (tag == ID_TAG) {
         id = call.readVarint();
+      } else if (tag == RANK_TAG) {
+        rank = (int) call.readVarint();
+      } else if (tag == WAS_REFUSED_TAG) {
+        wasRefused = call.readVarint() != 0;
       } else if (++otherFieldCount == 1
           && WireFormat.getTagWireType(tag) == WireFormat.WIRETYPE_LENGTH_DELIMITED) {
         requestField = WireFormat.getTagFieldNumber(tag);

@@ -2,6 +2,7 @@ package io.raftgraph.server.grpc;
 
 import com.google.protobuf.CodedOutputStream;
 import io.grpc.ServerCall;
+import io.raftgraph.engine.admission.RequestPriority;
 import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.ResponseSizeHeader;
 import io.raftgraph.protocol.compact.CompactEncoder;
@@ -109,11 +110,10 @@ final class BatchWorker {
       if (method == null) {
         addError(reader.id, INVALID_CALL);
       } else {
-        dispatcher.dispatch(
-            new Call(method, reader.id, reader.requestField),
-            batch,
-            reader.requestOffset,
-            reader.requestLength);
+        Call call = new Call(method, reader.id, reader.requestField);
+        call.setPriority(
+            RequestPriority.of(GuardedCall.isBulk(stream), reader.wasRefused), reader.rank);
+        dispatcher.dispatch(call, batch, reader.requestOffset, reader.requestLength);
       }
     }
   }

@@ -6,6 +6,7 @@ import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.health.v1.HealthGrpc;
+import io.raftgraph.protocol.PriorityHeader;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.AccessRole;
 import io.raftgraph.server.api.ApiContext;
@@ -42,7 +43,10 @@ final class GuardInterceptor implements ServerInterceptor {
       ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
     if (HealthGrpc.SERVICE_NAME.equals(call.getMethodDescriptor().getServiceName())) {
       return startCall(
-          new GuardedCall<>(call, Principal.ANONYMOUS), MAX_HEALTH_REQUEST_BYTES, headers, next);
+          new GuardedCall<>(call, Principal.ANONYMOUS, false),
+          MAX_HEALTH_REQUEST_BYTES,
+          headers,
+          next);
     }
     // Only the reflection service is absent from the map.
     ApiMethod method = methodsByName.get(call.getMethodDescriptor().getFullMethodName());
@@ -55,7 +59,9 @@ final class GuardInterceptor implements ServerInterceptor {
           method == null
               ? authenticator.authorize(authorization, AccessRole.ROLE_ANY)
               : method.authorize(authenticator, authorization);
-      guardedCall = new GuardedCall<>(call, principal);
+      guardedCall =
+          new GuardedCall<>(
+              call, principal, PriorityHeader.isBulk(headers.get(PriorityHeader.KEY)));
     } catch (RaftGraphException e) {
       GuardedCall.closeWithError(call, e.getDetail());
       return new ServerCall.Listener<>() {};

@@ -17,12 +17,14 @@ import io.raftgraph.server.security.Principal;
  */
 final class GuardedCall<Q, R> extends ForwardingServerCall.SimpleForwardingServerCall<Q, R> {
   private final Principal principal;
+  private final boolean isBulk;
   private final boolean isChangeStream;
   private boolean isClosed;
   private boolean isAborted;
 
-  GuardedCall(ServerCall<Q, R> call, Principal principal) {
+  GuardedCall(ServerCall<Q, R> call, Principal principal, boolean isBulk) {
     super(call);
+    this.isBulk = isBulk;
     this.principal = principal;
     this.isChangeStream =
         ChangeStreamsGrpc.SERVICE_NAME.equals(call.getMethodDescriptor().getServiceName());
@@ -31,6 +33,11 @@ final class GuardedCall<Q, R> extends ForwardingServerCall.SimpleForwardingServe
   /** Returns the principal of a call that has passed {@link GuardInterceptor}. */
   static Principal getPrincipal(ServerCall<?, ?> call) {
     return ((GuardedCall<?, ?>) call).principal;
+  }
+
+  /** Returns whether such a call has asked for bulk priority. */
+  static boolean isBulk(ServerCall<?, ?> call) {
+    return ((GuardedCall<?, ?>) call).isBulk;
   }
 
   static void closeWithError(ServerCall<?, ?> call, ErrorDetail error) {

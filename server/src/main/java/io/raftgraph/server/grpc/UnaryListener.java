@@ -3,6 +3,7 @@ package io.raftgraph.server.grpc;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;
+import io.raftgraph.engine.admission.RequestPriority;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.v1.ErrorCode;
@@ -47,7 +48,7 @@ final class UnaryListener extends ServerCall.Listener<byte[]> {
   @Override
   public void onMessage(byte[] request) {
     hasRequest = true;
-    dispatcher.dispatchSingle(
+    ApiCall apiCall =
         new ApiCall(dispatcher, method, GuardedCall.getPrincipal(call)) {
           @Override
           public boolean isCancelled() {
@@ -77,8 +78,9 @@ final class UnaryListener extends ServerCall.Listener<byte[]> {
           protected void sendError(ErrorDetail error) {
             GuardedCall.closeWithError(call, error);
           }
-        },
-        request);
+        };
+    apiCall.setPriority(RequestPriority.of(GuardedCall.isBulk(call), false), 0);
+    dispatcher.dispatchSingle(apiCall, request);
   }
 
   /** Called once the trailers, which follow the response, are written to the socket. */

@@ -15,8 +15,10 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import io.raftgraph.engine.admission.RequestPriority;
 import io.raftgraph.protocol.DeadlineHeader;
 import io.raftgraph.protocol.Errors;
+import io.raftgraph.protocol.PriorityHeader;
 import io.raftgraph.protocol.v1.AccessRole;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.server.api.ApiContext;
@@ -78,14 +80,18 @@ final class HttpRouter {
           method.authorize(
               api.authenticator(), request.headers().get(HttpHeaderNames.AUTHORIZATION));
       onAuthorized.run();
-      return new JsonCall(
-          api.getCurrentDispatcher(),
-          method,
-          principal,
-          channel,
-          api.sendBudget(),
-          backgroundExecutor,
-          DeadlineHeader.parseTimeMs(request.headers().get(DeadlineHeader.KEY.name())));
+      JsonCall call =
+          new JsonCall(
+              api.getCurrentDispatcher(),
+              method,
+              principal,
+              channel,
+              api.sendBudget(),
+              backgroundExecutor,
+              DeadlineHeader.parseTimeMs(request.headers().get(DeadlineHeader.KEY.name())));
+      boolean isBulk = PriorityHeader.isBulk(request.headers().get(PriorityHeader.KEY.name()));
+      call.setPriority(RequestPriority.of(isBulk, false), 0);
+      return call;
     }
     if (isGet && path.startsWith(STREAM_PATH_PREFIX)) {
       Principal principal = authorize(request, AccessRole.ROLE_STREAM);

@@ -118,6 +118,10 @@ public final class ServerLoop extends FastThreadLocalThread {
     return ioLoop;
   }
 
+  public boolean hasEngine() {
+    return engineLoop != null;
+  }
+
   /**
    * Returns the engine loop of this loop.
    *
@@ -246,6 +250,9 @@ public final class ServerLoop extends FastThreadLocalThread {
       afterCycleTasks.add(afterNextCycleTasks.remove());
     }
     cycleCount++;
+    if (engine != null) {
+      engine.measureDelay();
+    }
 
     return afterCycleTasks.isEmpty() && outputs.isEmpty() && addedOutputs.isEmpty()
         ? delayNs

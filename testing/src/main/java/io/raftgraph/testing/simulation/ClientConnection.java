@@ -4,11 +4,15 @@ import com.google.protobuf.Empty;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
+import io.raftgraph.engine.admission.RequestPriority;
+import io.raftgraph.engine.admission.RequestScheduler;
+import io.raftgraph.engine.admission.ScheduledRequest;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.RequestContext;
 import io.raftgraph.protocol.v1.ApplySchemaRequest;
 import io.raftgraph.protocol.v1.ApplySchemaResponse;
 import io.raftgraph.protocol.v1.EdgeTtl;
+import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.FinalizeUpgradeRequest;
 import io.raftgraph.protocol.v1.FinalizeUpgradeResponse;
@@ -35,7 +39,7 @@ import java.util.Arrays;
 import java.util.function.Consumer;
 
 /** Carries one request to an endpoint of a node, and its result back. */
-final class ClientConnection implements RequestContext {
+final class ClientConnection extends ScheduledRequest implements RequestContext {
   /** Longer than the requests' own timeout, so that it ends only the waits for a paused node. */
   private static final long CLIENT_TIMEOUT_NS = 1200 * Scheduler.MILLISECOND_NS;
 
@@ -46,6 +50,7 @@ final class ClientConnection implements RequestContext {
 
   private final SimulatedCluster cluster;
   private final SimulatedProcess process;
+  private final EngineLoop loop;
   private final Message request;
   private final Consumer<Message> onResult;
   private final Runnable abandonment = this::abandonRequest;
@@ -64,6 +69,7 @@ final class ClientConnection implements RequestContext {
     this.cluster = cluster;
     this.isRackLocal = cluster.scheduler.drawChance(0.5);
     this.process = process;
+    this.loop = cluster.scheduler.drawElement(process.getLoops());
     this.request = request;
     this.onResult = onResult;
   }
@@ -77,7 +83,18 @@ final class ClientConnection implements RequestContext {
       SimulatedProcess process,
       Message request,
       Consumer<Message> onResult) {
+    sendRequest(cluster, process, request, RequestPriority.LIVE, 0, onResult);
+  }
+
+  static void sendRequest(
+      SimulatedCluster cluster,
+      SimulatedProcess process,
+      Message request,
+      RequestPriority priority,
+      int rank,
+      Consumer<Message> onResult) {
     ClientConnection connection = new ClientConnection(cluster, process, request, onResult);
+    connection.setPriority(priority, rank);
     Scheduler scheduler = cluster.scheduler;
     process.getExitListeners().add(connection.abandonment);
     // An early timeout with a late delivery makes a first attempt race with its own retry.
@@ -90,11 +107,10 @@ final class ClientConnection implements RequestContext {
     if (isDelayed && !(request instanceof WriteRequest)) {
       delayNs = Math.max(delayNs, LATE_COPY_DELAY_NS);
     }
-    EngineLoop loop = scheduler.drawElement(process.getLoops());
     scheduler.scheduleRandomly(
         delayNs,
         () -> {
-          process.runOnLoop(loop, () -> loop.getEndpoints().handle(request, connection));
+          process.runOnLoop(connection.loop, connection::submitRequest);
           connection.hasArrived = true;
           connection.deliverCancellation();
         });
@@ -118,6 +134,33 @@ final class ClientConnection implements RequestContext {
     } catch (InvalidProtocolBufferException e) {
       throw new AssertionError("the engine produced an invalid protobuf message", e);
     }
+  }
+
+  private void submitRequest() {
+    boolean isWrite = request instanceof WriteRequest;
+    boolean isRead =
+        request instanceof GetRequest
+            || request instanceof TraverseRequest
+            || request instanceof FindPathsRequest;
+    if ((isRead || isWrite) && !getRequestScheduler().tryStartRequest(this, isWrite)) {
+      getRequestScheduler().queueRequest(this);
+    } else {
+      startQueued();
+    }
+  }
+
+  private RequestScheduler getRequestScheduler() {
+    return process.getEngine().getRequestScheduler(loop);
+  }
+
+  @Override
+  protected void startQueued() {
+    loop.getEndpoints().handle(request, this);
+  }
+
+  @Override
+  protected void refuseQueued() {
+    fail(ErrorCode.OVERLOADED, "the request scheduler has refused the request");
   }
 
   @Override
@@ -165,6 +208,7 @@ final class ClientConnection implements RequestContext {
       throw new AssertionError("a " + request.getClass().getSimpleName() + " was completed twice");
     }
     completed = true;
+    getRequestScheduler().finishRequest(this);
     if (process.isAlive()) {
       process.getExitListeners().remove(abandonment);
       cluster.scheduler.scheduleRandomly(

@@ -340,8 +340,12 @@ final class SimulatedProcess implements Platform {
         delayNs,
         () -> {
           if (scheduledTimesNs[loopIndex] == timeNs) {
-            scheduledTimesNs[loopIndex] = NOT_SCHEDULED;
-            runOnNode(() -> runCycle(loopIndex));
+            // As on a real thread, one cycle serves all wake-ups that precede it.
+            runOnNode(
+                () -> {
+                  scheduledTimesNs[loopIndex] = NOT_SCHEDULED;
+                  runCycle(loopIndex);
+                });
           }
         });
   }

@@ -1,0 +1,34 @@
+package io.raftgraph.engine.admission;
+
+import io.raftgraph.engine.runtime.Setting;
+import io.raftgraph.engine.runtime.Settings;
+import java.time.Duration;
+import java.util.List;
+
+/** The node settings of admission. */
+public final class AdmissionSettings {
+  public static final Setting<Integer> MAX_ACTIVE_REQUESTS =
+      Setting.ofCount(
+          "admission.max_active_requests",
+          512,
+          "Per event loop: unanswered requests that started in the last 200 ms, besides four times as many writes. An overloaded node lowers it.");
+  public static final Setting<Duration> TARGET_LATENCY =
+      Setting.ofDuration(
+          "admission.target_latency",
+          "13ms",
+          "The mean latency of reads or of writes above which a node with saturated event loops sheds load. A higher value gives more throughput.");
+  public static final Setting<Duration> BULK_TARGET_DELAY =
+      Setting.ofDuration(
+          "admission.bulk_target_delay",
+          "700us",
+          "The delay of the event loops above which bulk requests and background work slow down, while there are live requests.");
+
+  public static final List<Setting<?>> SETTINGS =
+      List.of(MAX_ACTIVE_REQUESTS, TARGET_LATENCY, BULK_TARGET_DELAY);
+
+  private AdmissionSettings() {}
+
+  static long getBulkTargetDelayNs(Settings settings) {
+    return Math.max(1, settings.get(BULK_TARGET_DELAY).toNanos());
+  }
+}
