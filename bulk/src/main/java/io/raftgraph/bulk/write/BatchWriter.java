@@ -21,6 +21,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicLong;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
@@ -40,8 +41,7 @@ final class BatchWriter {
   private final ImportTotals totals;
   private final RejectsFile rejects;
   private final byte[] requestHeader;
-  private final int batchBytes;
-  private final long maxInFlightBytes;
+  private final SendWindow window;
   private final @Nullable RowBatch[] unsentBatches;
 
   /** Oldest first. */
@@ -50,10 +50,15 @@ final class BatchWriter {
   private final LongHashSet identities = new LongHashSet(8 * MAX_BATCH_ROWS);
   private long inFlightBytes;
 
-  private record SentBatch(RowBatch rows, CompletableFuture<ImportTotals> outcomes)
+  private record SentBatch(
+      RowBatch rows,
+      CompletableFuture<ImportTotals> outcomes,
+      long sendTimeNs,
+      AtomicLong latencyNs)
       implements ResponseHandler {
     @Override
     public void onResponse(byte[] bytes, int offset, int length) {
+      latencyNs.set(System.nanoTime() - sendTimeNs);
       try {
         ImportTotals counts = new ImportTotals();
         for (MutationResult result :
@@ -83,16 +88,18 @@ final class BatchWriter {
     this.totals = totals;
     this.rejects = rejects;
     unsentBatches = new RowBatch[client.getTopology().getShardCount()];
-    batchBytes = Math.min(MAX_BATCH_BYTES, MAX_UNSENT_BYTES / unsentBatches.length);
-    maxInFlightBytes =
+    int maxBatchBytes = Math.min(MAX_BATCH_BYTES, MAX_UNSENT_BYTES / unsentBatches.length);
+    long maxInFlightBytes =
         Math.min(
             MAX_IN_FLIGHT_BYTES,
             MAX_IN_FLIGHT_BYTES_PER_NODE * client.getTopology().getNodes().size());
+    window = new SendWindow(maxInFlightBytes, maxBatchBytes);
   }
 
   /** {@link #flushRows} must separate the rows of different files. */
   void addRow(Accepted row) {
     int shard = getShard(row.vertexHash());
+    int batchBytes = window.getRequestBytes();
     RowBatch batch = unsentBatches[shard];
     if (batch == null) {
       batch = new RowBatch(requestHeader, row, batchBytes + batchBytes / 16);
@@ -138,7 +145,7 @@ final class BatchWriter {
       return;
     }
     unsentBatches[shard] = null;
-    while (inFlightBytes >= maxInFlightBytes) {
+    while (inFlightBytes >= window.getLimitBytes()) {
       awaitResponse(
           sentBatches.stream()
               .filter(sent -> sent.outcomes.isDone())
@@ -165,7 +172,8 @@ final class BatchWriter {
   }
 
   private SentBatch sendRequest(RowBatch rows) {
-    SentBatch sent = new SentBatch(rows, new CompletableFuture<>());
+    SentBatch sent =
+        new SentBatch(rows, new CompletableFuture<>(), System.nanoTime(), new AtomicLong());
     sentBatches.add(sent);
     inFlightBytes += rows.getRequest().size();
     client.sendEncoded(CallType.WRITE, rows.getVertexHash(), rows.getRequest(), sent);
@@ -177,6 +185,7 @@ final class BatchWriter {
     inFlightBytes -= sent.rows.getRequest().size();
     try {
       totals.addCounts(sent.outcomes.join());
+      window.recordResponse(sent.rows.getRequest().size(), sent.latencyNs.get());
     } catch (CompletionException e) {
       if (!(e.getCause() instanceof RaftGraphException error)) {
         throw e;

@@ -64,7 +64,7 @@ public final class ExportCommand implements Callable<Integer> {
     ExportFormat.Counts counts;
     Path temporaryFile = Files.createTempFile(directory, file.getFileName() + ".", ".partial");
     temporaryFile.toFile().deleteOnExit();
-    try (RaftGraphClient client = connection.connect();
+    try (RaftGraphClient client = connection.connectForBulk();
         FileChannel channel = FileChannel.open(temporaryFile, StandardOpenOption.WRITE)) {
       counts = exportRows(client, Channels.newOutputStream(channel));
       channel.force(false);

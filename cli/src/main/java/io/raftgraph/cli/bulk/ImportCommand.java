@@ -96,7 +96,7 @@ public final class ImportCommand implements Callable<Integer> {
       ImportTotals totals = new ImportTotals();
       return importFiles(null, totals, 0, _ -> row -> previewRow(row, totals));
     }
-    try (RaftGraphClient client = connection.connect()) {
+    try (RaftGraphClient client = connection.connectForBulk()) {
       return importIntoCluster(client);
     }
   }

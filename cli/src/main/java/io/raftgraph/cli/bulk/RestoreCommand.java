@@ -32,7 +32,7 @@ public final class RestoreCommand implements Callable<Integer> {
   public Integer call() throws Exception {
     BackupDirectory directory = new BackupDirectory(path);
     Manifest manifest = directory.verifyFiles();
-    try (RaftGraphClient client = connection.connect()) {
+    try (RaftGraphClient client = connection.connectForBulk()) {
       new Restore(isResume, output.getErrorWriter()).restoreBackup(client, directory, manifest);
     }
     BackupCommand.printSummary("Restored", manifest, output);

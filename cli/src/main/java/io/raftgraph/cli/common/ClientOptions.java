@@ -53,8 +53,17 @@ public final class ClientOptions {
   }
 
   public RaftGraphClient connect() {
+    return connect(createBuilder());
+  }
+
+  /** Returns a client whose reads and writes yield to those of applications. */
+  public RaftGraphClient connectForBulk() {
+    return connect(createBuilder().setBulk(true));
+  }
+
+  private static RaftGraphClient connect(ClientBuilder builder) {
     try {
-      return createBuilder().connect();
+      return builder.connect();
     } catch (RaftGraphException e) {
       if (e.getCode() != ErrorCode.UNAVAILABLE) {
         throw e;

@@ -30,7 +30,7 @@ public final class ScanCommand extends ReadCommand {
       throw output.createUsageError("give LABEL, or a request with --json or --file");
     }
     consistency.applyTo(request);
-    try (RaftGraphClient client = connection.connect()) {
+    try (RaftGraphClient client = connection.connectForBulk()) {
       do {
         ScanVerticesResponse page = client.scanVertices(request.build());
         page.getVerticesList().forEach(output::printMessage);
