@@ -94,7 +94,7 @@ final class BulkLane {
   }
 
   private boolean isPaused(long nowNs) {
-    double pauseNs = Math.min(MAX_PAUSE_NS, lastDurationNs * (1 / getWindow() - 1));
+    double pauseNs = Math.min((double) MAX_PAUSE_NS, lastDurationNs * (1 / getWindow() - 1));
     return nowNs - lastEndNs < pauseNs && nowNs - requests.element().timeNs < MAX_PAUSE_NS;
   }
 }
