@@ -65,7 +65,7 @@ public final class EngineLoop implements Executor {
   private final DeferredTasks deferredTasks = new DeferredTasks(this);
   private final LoopDelay delay;
   private final Runnable roundEndTask = this::endRound;
-  private final Runnable roundMarkerTask = () -> runAfterOutput(roundEndTask);
+  private final Runnable roundMarkerTask = this::queueRoundEnd;
   private final Messenger messenger;
   private final ShardCalls calls;
   private long nowNs;
@@ -327,10 +327,14 @@ public final class EngineLoop implements Executor {
     if (extraTaskTimeNs > 0) {
       submittedTasks.add(roundMarkerTask);
     } else if (!afterOutputTasks.isEmpty()) {
-      roundMarkerTask.run();
+      queueRoundEnd();
     } else {
       endRound();
     }
+  }
+
+  private void queueRoundEnd() {
+    runAfterOutput(roundEndTask);
   }
 
   private void endRound() {
