@@ -11,6 +11,7 @@ public final class RequestRanks {
 
   /** Returns a rank from 1 to {@link #MAX_RANK}. Consecutive keys cover that range evenly. */
   public static int computeRank(long key) {
-    return 1 + (int) (((key * WEYL_INCREMENT) >>> Integer.SIZE) * MAX_RANK >>> Integer.SIZE);
+    long fraction = (key * WEYL_INCREMENT) >>> Integer.SIZE;
+    return 1 + (int) ((fraction * MAX_RANK) >>> Integer.SIZE);
   }
 }
