@@ -10,7 +10,7 @@ class AdmissionControlTest {
 
   @Test
   void countLimitHoldsUntilARequestIsAnswered() {
-    assertThat(admission.tryAdmit(1) && admission.tryAdmit(1) && admission.tryAdmit(1)).isTrue();
+    assertThat(admission.tryAdmit(1) && admission.tryAdmit(2) && admission.tryAdmit(3)).isTrue();
     assertThat(admission.tryAdmit(1)).isFalse();
     admission.release(1);
     assertThat(admission.tryAdmit(1)).isTrue();
