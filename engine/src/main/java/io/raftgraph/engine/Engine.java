@@ -124,7 +124,7 @@ public final class Engine implements AutoCloseable {
             schemas::getIndexLayout,
             loop -> retentionByLoop.get(loop.getIndex()).getPolicies().getPolicy().getTimeMs(),
             diskSpace::measureSpareBytes);
-    Queries.install(node, replicas);
+    Queries.install(node, replicas, indexService, schemas::getIndexLayout);
     MemoryLimit memoryLimit = new MemoryLimit(node);
     for (EngineLoop loop : node.getLoops()) {
       Replicas loopReplicas = replicas.get(loop);

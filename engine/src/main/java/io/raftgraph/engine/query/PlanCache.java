@@ -1,12 +1,15 @@
 package io.raftgraph.engine.query;
 
+import com.google.protobuf.Internal;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.WireFormat;
-import io.raftgraph.engine.query.execution.QueryExecution;
 import io.raftgraph.engine.query.execution.QueryPlan;
-import io.raftgraph.engine.query.execution.QueryResources;
+import io.raftgraph.engine.query.index.PlannedRead;
+import io.raftgraph.engine.query.index.PreparedQuery;
+import io.raftgraph.engine.query.index.ReadDispatcher;
 import io.raftgraph.engine.query.request.StepValidator;
 import io.raftgraph.engine.runtime.Endpoints;
+import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.RequestContext;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.traversal.TimeWindow;
@@ -18,7 +21,6 @@ import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -40,24 +42,20 @@ final class PlanCache<T extends MessageLite> implements Endpoints.EncodedHandler
   private static final int FROM_TAG = Step.FROM_MS_FIELD_NUMBER << 3;
   private static final int TO_TAG = Step.TO_MS_FIELD_NUMBER << 3;
 
-  private record CacheEntry(Slice key, QueryPlan plan) {}
+  private record CacheEntry(Slice key, PreparedQuery query) {}
 
-  private record Starter(QueryPlan plan, List<Slice> startIds) implements Consumer<QueryExecution> {
-    @Override
-    public void accept(QueryExecution execution) {
-      plan.start(execution, startIds);
-    }
-  }
-
-  private final QueryResources resources;
+  private final EngineLoop loop;
+  private final ReadDispatcher dispatcher;
   private final Class<T> requestType;
   private final Function<T, QueryPlan> planner;
+  private final int typeNumber;
   private final @Nullable CacheEntry[] cache = new CacheEntry[CACHE_SLOT_COUNT];
   private final WireReader input = new WireReader();
   private final WireReader stepInput = new WireReader();
   private final WireWriter keyBuffer = new WireWriter();
 
   // The parts of the last encoded request.
+  private final Slice encodedRequest = new Slice();
   private final Slice start = new Slice();
   private final Slice key = new Slice();
   private final List<TimeWindow> windows = new ArrayList<>();
@@ -65,10 +63,17 @@ final class PlanCache<T extends MessageLite> implements Endpoints.EncodedHandler
   private int timeoutMs;
 
   private PlanCache(
-      QueryResources resources, Class<T> requestType, Function<T, QueryPlan> planner) {
-    this.resources = resources;
+      EngineLoop loop,
+      ReadDispatcher dispatcher,
+      Class<T> requestType,
+      Function<T, QueryPlan> planner) {
+    this.loop = loop;
+    this.dispatcher = dispatcher;
     this.requestType = requestType;
     this.planner = planner;
+    this.typeNumber =
+        dispatcher.addRequestType(
+            Internal.getDefaultInstance(requestType).getParserForType(), this);
   }
 
   /**
@@ -76,24 +81,31 @@ final class PlanCache<T extends MessageLite> implements Endpoints.EncodedHandler
    * a traversal does.
    */
   static <T extends MessageLite> void register(
-      QueryResources resources, Class<T> requestType, Function<T, QueryPlan> planner) {
+      EngineLoop loop,
+      ReadDispatcher dispatcher,
+      Class<T> requestType,
+      Function<T, QueryPlan> planner) {
     GuardedEndpoints.register(
-        resources.loop, requestType, new PlanCache<>(resources, requestType, planner));
+        loop, requestType, new PlanCache<>(loop, dispatcher, requestType, planner));
   }
 
   @Override
   public void handleRequest(
       byte[] bytes, int offset, int length, Endpoints.Decoder decoder, RequestContext context) {
+    encodedRequest.wrap(bytes, offset, length);
     boolean hasKey = splitRequest(input.wrap(bytes, offset, length));
     CacheEntry entry = hasKey ? cache[getSlot()] : null;
     if (entry != null && entry.key.equals(key)) {
-      QueryExecution.start(
-          resources,
-          entry.plan.getOptions().withTimeout(timeoutMs),
-          context,
-          new Starter(
-              hasWindow ? entry.plan.withWindows(List.copyOf(windows)) : entry.plan,
-              List.of(start.copy())));
+      dispatcher.startRead(
+          new PlannedRead(
+              entry.query,
+              entry.query.getShardPlan().getOptions().withTimeout(timeoutMs),
+              List.of(start.copy()),
+              hasWindow ? List.copyOf(windows) : List.of(),
+              context,
+              loop.getNowNs()),
+          typeNumber,
+          encodedRequest);
     } else {
       startNewPlan(
           planner.apply(requestType.cast(decoder.decodeRequest(bytes, offset, length))),
@@ -103,14 +115,18 @@ final class PlanCache<T extends MessageLite> implements Endpoints.EncodedHandler
   }
 
   private void startNewPlan(QueryPlan plan, boolean hasKey, RequestContext context) {
+    PreparedQuery query = new PreparedQuery(plan);
     if (hasKey && plan.isReusable()) {
-      cache[getSlot()] = new CacheEntry(key.copy(), plan);
+      cache[getSlot()] = new CacheEntry(key.copy(), query);
     }
     List<Slice> startIds = new ArrayList<>(plan.getStartVertices().size());
     for (VertexId vertex : plan.getStartVertices()) {
       startIds.add(Slice.of(vertex.toByteArray()));
     }
-    QueryExecution.start(resources, plan.getOptions(), context, new Starter(plan, startIds));
+    dispatcher.startRead(
+        new PlannedRead(query, plan.getOptions(), startIds, List.of(), context, loop.getNowNs()),
+        typeNumber,
+        encodedRequest);
   }
 
   private int getSlot() {

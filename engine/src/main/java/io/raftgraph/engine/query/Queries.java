@@ -1,10 +1,13 @@
 package io.raftgraph.engine.query;
 
+import io.raftgraph.engine.index.IndexService;
 import io.raftgraph.engine.query.execution.QueryExecution;
 import io.raftgraph.engine.query.execution.QueryResources;
 import io.raftgraph.engine.query.execution.ShardReadCounters;
 import io.raftgraph.engine.query.get.GetPlan;
 import io.raftgraph.engine.query.handler.ShardReadHandler;
+import io.raftgraph.engine.query.index.ReadDispatcher;
+import io.raftgraph.engine.query.index.ReadForwarder;
 import io.raftgraph.engine.query.limit.QueryLimits;
 import io.raftgraph.engine.query.page.VertexScan;
 import io.raftgraph.engine.query.request.ReadOptions;
@@ -16,12 +19,14 @@ import io.raftgraph.engine.runtime.Node;
 import io.raftgraph.engine.runtime.Setting;
 import io.raftgraph.engine.shard.NodeReplicas;
 import io.raftgraph.engine.shard.ReplicaViews;
+import io.raftgraph.graph.schema.IndexLayout;
 import io.raftgraph.protocol.v1.FindPathsRequest;
 import io.raftgraph.protocol.v1.GetRequest;
 import io.raftgraph.protocol.v1.ScanVerticesRequest;
 import io.raftgraph.protocol.v1.SubgraphRequest;
 import io.raftgraph.protocol.v1.TraverseRequest;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Installs the read endpoints and their shard-side handlers. */
 public final class Queries {
@@ -33,11 +38,16 @@ public final class Queries {
           QueryLimits.MAX_MEMORY,
           QueryLimits.LOOP_MEMORY,
           QueryLimits.SLICE_EDGES,
+          ReadForwarder.IS_ENABLED,
           ReplicaViews.LIST_CACHE_SIZE);
 
   private Queries() {}
 
-  public static void install(Node node, NodeReplicas replicas) {
+  public static void install(
+      Node node,
+      NodeReplicas replicas,
+      IndexService indexService,
+      Supplier<IndexLayout> declaredLayout) {
     ReplicaViews views = replicas.getViews();
     ShardReadCounters shardReadCounters =
         new ShardReadCounters(
@@ -49,10 +59,12 @@ public final class Queries {
       new ShardReadHandler(
               loop, resources.barrier, resources.memory, resources.scheduler, replicas.get(loop))
           .register();
-      PlanCache.register(resources, GetRequest.class, GetPlan::new);
-      PlanCache.register(resources, TraverseRequest.class, TraversalPlan::new);
-      PlanCache.register(resources, FindPathsRequest.class, PathPlan::new);
-      PlanCache.register(resources, SubgraphRequest.class, SubgraphPlan::new);
+      ReadDispatcher dispatcher =
+          new ReadDispatcher(resources, indexService.getReads(loop), declaredLayout);
+      PlanCache.register(loop, dispatcher, GetRequest.class, GetPlan::new);
+      PlanCache.register(loop, dispatcher, TraverseRequest.class, TraversalPlan::new);
+      PlanCache.register(loop, dispatcher, FindPathsRequest.class, PathPlan::new);
+      PlanCache.register(loop, dispatcher, SubgraphRequest.class, SubgraphPlan::new);
       registerScan(resources);
     }
   }
@@ -67,6 +79,7 @@ public final class Queries {
               resources,
               ReadOptions.from(request),
               context,
+              resources.loop.getNowNs(),
               execution -> VertexScan.start(execution, request));
         });
   }

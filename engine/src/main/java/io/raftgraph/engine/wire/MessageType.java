@@ -118,6 +118,9 @@ public enum MessageType {
   BARRIER_REPORT(83, 1),
   NODE_READ(84, 1),
 
+  /** A read for the receiver's traversal index; see {@code ReadForwarder}. */
+  INDEX_READ(85, 1),
+
   // Streams, consumer groups and pins: 100-119
 
   FETCH_CHANGES(100, 1),

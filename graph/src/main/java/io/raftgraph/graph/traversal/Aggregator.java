@@ -88,6 +88,11 @@ public final class Aggregator {
     sums.clear();
   }
 
+  /** Returns the number of sums, minima and maxima. */
+  public int getValueCount() {
+    return sumNames.size() + getExtremeCount();
+  }
+
   public long getMemoryBytes() {
     return (long) state.length * Long.BYTES + sums.getMemoryBytes();
   }

@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Evaluates a program of {@link FilterCompiler}. Reusable: neither reading a program nor running it
@@ -92,6 +93,27 @@ public final class PropertyFilter {
     return nodeCount == 0 || testNode(0, properties);
   }
 
+  /** Returns the only property that the filter reads, if it compares it only with integers. */
+  public @Nullable Slice findIntegerProperty() {
+    Slice property = null;
+    for (int index = 0; index < nodeCount; index++) {
+      Node node = nodes[index];
+      if (node.code >= FilterCompiler.ALL) {
+        continue;
+      }
+      property = property == null ? node.name : property;
+      if (!node.operand.isInteger() || !(node.name.isEmpty() || node.name.equals(property))) {
+        return null;
+      }
+    }
+    return property;
+  }
+
+  /** Like {@link #matches}, if the property of {@link #findIntegerProperty} is {@code integer}. */
+  public boolean matchesInteger(long integer) {
+    return testInteger(0, integer);
+  }
+
   /** Returns the estimated cost of one evaluation, in units of reading one edge. */
   public int getCost() {
     return nodeCount / NODES_PER_COST_UNIT;
@@ -144,6 +166,20 @@ public final class PropertyFilter {
     boolean decidingResult = node.code == FilterCompiler.ANY;
     for (int child = index + 1; child < node.endIndex; child = nodes[child].endIndex) {
       if (testNode(child, properties) == decidingResult) {
+        return decidingResult;
+      }
+    }
+    return !decidingResult;
+  }
+
+  private boolean testInteger(int index, long integer) {
+    Node node = nodes[index];
+    if (node.code < FilterCompiler.ALL) {
+      return (node.code & toOutcome(Long.compare(integer, node.operand.integerValue()))) != 0;
+    }
+    boolean decidingResult = node.code == FilterCompiler.ANY;
+    for (int child = index + 1; child < node.endIndex; child = nodes[child].endIndex) {
+      if (testInteger(child, integer) == decidingResult) {
         return decidingResult;
       }
     }

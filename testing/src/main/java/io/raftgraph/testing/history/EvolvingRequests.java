@@ -164,7 +164,7 @@ final class EvolvingRequests {
     runOneIn(6, () -> step.addVertexLabels(pickName(vertexLabels)));
     runOneIn(4, () -> step.setEdgeFilter(createFilter()));
     runOneIn(4, () -> step.setVertexFilter(createFilter()));
-    return step;
+    return workload.completeLabels(step);
   }
 
   private Filter createFilter() {

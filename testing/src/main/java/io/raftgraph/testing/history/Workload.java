@@ -55,6 +55,7 @@ public final class Workload {
   private String bookmark = "";
   private int writeCount;
   private boolean hasSourceWrites;
+  private boolean favorsIndex;
   private @Nullable EvolvingRequests evolvingRequests;
   private @Nullable LifecycleWrites lifecycleWrites;
 
@@ -106,6 +107,11 @@ public final class Workload {
     evolvingRequests = new EvolvingRequests(random, this, shardCount, futureTimeMs);
   }
 
+  /** Makes most steps name their labels, without which a traversal index does not answer. */
+  public synchronized void favorIndexedReads() {
+    favorsIndex = true;
+  }
+
   /** Gives half of the writes {@code wait_for: SOURCE}. */
   public synchronized void addSourceWrites() {
     hasSourceWrites = true;
@@ -134,7 +140,12 @@ public final class Workload {
     if (choice < 7) {
       TraverseRequest traversal =
           createTraversal(get, pickVertex(), random.nextBoolean() ? Direction.OUT : Direction.IN);
-      return choice == 5 ? traversal : toNeighborRead(traversal);
+      if (choice == 6) {
+        return toNeighborRead(traversal);
+      }
+      return traversal.toBuilder()
+          .setSteps(0, completeLabels(traversal.getSteps(0).toBuilder()))
+          .build();
     }
     if (choice < 9) {
       return get.setVertex(pickVertex()).build();
@@ -294,6 +305,13 @@ public final class Workload {
         edgeRead.toBuilder().setResult(TraverseRequest.Result.VERTICES);
     traversal.getStepsBuilder(0).addLabels(EDGE_LABEL).setLimit(vertices.size());
     return traversal.build();
+  }
+
+  /** Returns {@code step}, after {@link #favorIndexedReads} usually with a label if it had none. */
+  Step.Builder completeLabels(Step.Builder step) {
+    return favorsIndex && step.getLabelsCount() == 0 && random.nextInt(8) > 0
+        ? step.addLabels(EDGE_LABEL)
+        : step;
   }
 
   VertexId pickVertex() {

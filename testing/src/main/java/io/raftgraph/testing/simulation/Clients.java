@@ -40,6 +40,9 @@ final class Clients {
     history = new History(scheduler::getNowNs);
     workload =
         new Workload(scheduler.getRandom(), cluster.profile.vertexCount(), REQUEST_TIMEOUT_MS);
+    if (cluster.profile.hasIndex()) {
+      workload.favorIndexedReads();
+    }
   }
 
   void startLoad() {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Message;
 import io.raftgraph.client.Mutations;
+import io.raftgraph.protocol.v1.ApplySchemaRequest;
+import io.raftgraph.protocol.v1.ApplySchemaResponse;
 import io.raftgraph.protocol.v1.Direction;
 import io.raftgraph.protocol.v1.Edge;
 import io.raftgraph.protocol.v1.Filter;
@@ -49,6 +51,7 @@ final class QueryModelTest {
   private static final int READS_PER_ROUND = 60;
 
   private final GraphModel graph = new GraphModel();
+  private int indexAnswerCount;
 
   @ParameterizedTest(name = "seed {0}")
   @ValueSource(longs = {1, 2, 3, 4, 5, 6})
@@ -62,23 +65,42 @@ final class QueryModelTest {
                 : Map.of("query.slice_edges", "18", "query.max_memory", "512KiB"));
 
     try (BlockingCluster cluster = new BlockingCluster(seed, settings)) {
-      for (int round = 0; round < ROUND_COUNT; round++) {
-        writeVertices(cluster, random);
-        IntStream.range(0, 30).forEach(_ -> writeEdge(cluster, random));
-        for (int read = 0; read < READS_PER_ROUND; read++) {
-          checkTraversal(cluster, new RandomTraversals(random).createTraversal());
-          checkTraversal(cluster, new RandomTraversals(random).createTraversal());
+      checkRandomReads(cluster, random);
+    }
+  }
 
-          checkPathSearch(cluster, random.createPathSearch());
-          checkPathSearch(cluster, random.createShortestPathSearch());
-        }
-        for (int read = 0; read < READS_PER_ROUND / 6; read++) {
-          checkSubgraph(cluster, random.createSubgraphRequest());
-          checkEdgePages(cluster, random.chooseVertex(), random.createStep().clearLimit().build());
-          checkVertexScan(cluster, random.createFilter(), random.choosePropertyNames());
-          checkVertex(cluster, random.chooseVertex(), random.choosePropertyNames());
-          checkEdge(cluster, random.createEdgeId(), random.choosePropertyNames());
-        }
+  /** Every node has an index, which the writes of the later rounds change. */
+  @ParameterizedTest(name = "seed {0}")
+  @ValueSource(longs = {7, 8})
+  void readsOnTheIndexEqualTheModel(long seed) {
+    try (BlockingCluster cluster =
+        new BlockingCluster(seed, Map.of("node.traversal_index", "true"))) {
+      var _ =
+          cluster.call(
+              ApplySchemaRequest.newBuilder().setSchema(IndexSchemas.COMPLETE).build(),
+              ApplySchemaResponse.parser());
+      checkRandomReads(cluster, new RandomRequests(seed, true));
+      assertThat(indexAnswerCount).isGreaterThan(2 * ROUND_COUNT * READS_PER_ROUND);
+    }
+  }
+
+  private void checkRandomReads(BlockingCluster cluster, RandomRequests random) {
+    for (int round = 0; round < ROUND_COUNT; round++) {
+      writeVertices(cluster, random);
+      IntStream.range(0, 30).forEach(_ -> writeEdge(cluster, random));
+      for (int read = 0; read < READS_PER_ROUND; read++) {
+        checkTraversal(cluster, new RandomTraversals(random).createTraversal());
+        checkTraversal(cluster, new RandomTraversals(random).createTraversal());
+
+        checkPathSearch(cluster, random.createPathSearch());
+        checkPathSearch(cluster, random.createShortestPathSearch());
+      }
+      for (int read = 0; read < READS_PER_ROUND / 6; read++) {
+        checkSubgraph(cluster, random.createSubgraphRequest());
+        checkEdgePages(cluster, random.chooseVertex(), random.createStep().clearLimit().build());
+        checkVertexScan(cluster, random.createFilter(), random.choosePropertyNames());
+        checkVertex(cluster, random.chooseVertex(), random.choosePropertyNames());
+        checkEdge(cluster, random.createEdgeId(), random.choosePropertyNames());
       }
     }
   }
@@ -130,7 +152,7 @@ final class QueryModelTest {
 
   private void writeVertices(BlockingCluster cluster, RandomRequests random) {
     for (VertexId id : RandomRequests.VERTICES) {
-      List<Property> properties = random.createProperties();
+      List<Property> properties = random.createVertexProperties();
       PutVertex.Builder put =
           PutVertex.newBuilder().setVertex(id).addAllProperties(properties).setReplace(true);
       WriteResponse response =
@@ -174,6 +196,7 @@ final class QueryModelTest {
 
   private void checkTraversal(BlockingCluster cluster, TraverseRequest request) {
     TraverseResponse response = cluster.traverse(request);
+    indexAnswerCount += response.getAnsweredByIndex() ? 1 : 0;
     TraverseResponse expected = new TraversalModel(graph).traverse(request);
     assertThat(response.getTruncated()).as("%s", request).isEqualTo(expected.getTruncated());
     if (response.getTruncated()
@@ -234,6 +257,7 @@ final class QueryModelTest {
     assertThat(
             cluster.call(request, SubgraphResponse.parser()).toBuilder()
                 .clearShards()
+                .clearAnsweredByIndex()
                 .clearEdgesExamined()
                 .build())
         .as("%s", request)
@@ -242,6 +266,7 @@ final class QueryModelTest {
 
   private void checkPathSearch(BlockingCluster cluster, FindPathsRequest request) {
     FindPathsResponse response = cluster.call(request, FindPathsResponse.parser());
+    indexAnswerCount += response.getAnsweredByIndex() ? 1 : 0;
     assertThat(response.getMissingStartList())
         .isEqualTo(graph.findMissing(List.of(request.getStart())));
     if (response.getTruncated() && hasSharedLimit(request.getStep())) {
@@ -345,7 +370,8 @@ final class QueryModelTest {
             .addAllProperties(names)
             .setIncludeDegrees(true)
             .build();
-    assertThat(cluster.get(request).toBuilder().clearShards().build()).isEqualTo(expected.build());
+    assertThat(cluster.get(request).toBuilder().clearShards().clearAnsweredByIndex().build())
+        .isEqualTo(expected.build());
   }
 
   private void checkEdge(BlockingCluster cluster, GetRequest.EdgeId id, List<String> names) {
@@ -359,6 +385,7 @@ final class QueryModelTest {
           .addAllProperties(GraphModel.projectProperties(edge.getPropertiesList(), names));
     }
     GetRequest request = GetRequest.newBuilder().setEdge(id).addAllProperties(names).build();
-    assertThat(cluster.get(request).toBuilder().clearShards().build()).isEqualTo(expected.build());
+    assertThat(cluster.get(request).toBuilder().clearShards().clearAnsweredByIndex().build())
+        .isEqualTo(expected.build());
   }
 }

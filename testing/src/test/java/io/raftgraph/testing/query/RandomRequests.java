@@ -39,8 +39,16 @@ final class RandomRequests {
 
   private final Random random;
 
+  /** Whether most reads name their labels and vertex properties, as an index requires. */
+  private final boolean favorsIndex;
+
   RandomRequests(long seed) {
+    this(seed, false);
+  }
+
+  RandomRequests(long seed, boolean favorsIndex) {
     this.random = new Random(seed);
+    this.favorsIndex = favorsIndex;
   }
 
   <T> T chooseOne(List<T> values) {
@@ -87,6 +95,19 @@ final class RandomRequests {
                 : score.setDoubleValue(chooseDouble()))
         .filter(_ -> !chooseOneIn(5))
         .map(Property.Builder::build)
+        .toList();
+  }
+
+  /** Like {@link #createProperties}, with the one type per name that an index requires. */
+  List<Property> createVertexProperties() {
+    return createProperties().stream()
+        .map(
+            property ->
+                favorsIndex && property.getName().equals("score") && property.hasIntegerValue()
+                    ? property.toBuilder()
+                        .setDoubleValue((double) property.getIntegerValue())
+                        .build()
+                    : property)
         .toList();
   }
 
@@ -150,6 +171,9 @@ final class RandomRequests {
         Step.newBuilder()
             .setDirectionValue(random.nextInt(3))
             .addAllLabels(chooseSeveral(EDGE_LABELS));
+    if (favorsIndex && step.getLabelsCount() == 0 && !chooseOneIn(10)) {
+      step.addAllLabels(EDGE_LABELS);
+    }
     runOneIn(4, () -> step.setFromMs(random.nextInt(-3, 4)));
     runOneIn(4, () -> step.setToMs(random.nextInt(3, 11)));
     runOneIn(2, () -> step.setLimit(random.nextInt(1, 7)));
@@ -215,6 +239,9 @@ final class RandomRequests {
             .setStep(createStep())
             .setMaxHops(random.nextInt(1, 5))
             .setIncludeVertexProperties(random.nextBoolean());
+    if (favorsIndex) {
+      request.addAllVertexProperties(choosePropertyNames());
+    }
     request.addAllEdgeProperties(chooseEdgeProperties(request.getStep()));
     runOneIn(2, () -> request.setMaxVertices(random.nextInt(1, 12)));
     return request.build();

@@ -35,15 +35,15 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link BlockingCluster} of three nodes with replicas, and a dedicated index node. */
-final class IndexedCluster implements AutoCloseable {
-  static final int INDEX_NODE = 4;
+public final class IndexedCluster implements AutoCloseable {
+  public static final int INDEX_NODE = 4;
   static final Schema SCHEMA = Workload.createIndexSchema(true, List.of("out", "in"));
 
-  final BlockingCluster cluster;
+  public final BlockingCluster cluster;
   final Machine indexMachine;
 
   /** {@code settings} apply to all nodes. */
-  IndexedCluster(Map<String, String> settings) {
+  public IndexedCluster(Map<String, String> settings) {
     cluster = new BlockingCluster(1, settings);
     NodeInfo node = cluster.cluster.addMachine().toBuilder().setExcludesReplicas(true).build();
     indexMachine = cluster.cluster.getMachine(INDEX_NODE);
@@ -56,7 +56,7 @@ final class IndexedCluster implements AutoCloseable {
     cluster.runFor(Duration.ofSeconds(1));
   }
 
-  void applySchema(Schema schema) {
+  public void applySchema(Schema schema) {
     var _ =
         cluster.call(
             ApplySchemaRequest.newBuilder().setSchema(schema).build(),
@@ -76,11 +76,16 @@ final class IndexedCluster implements AutoCloseable {
     return getProcess().getMeterRegistry().counter("raftgraph.index." + name).count();
   }
 
+  /** Returns a counter of the index node, with {@code tags} as keys and values. */
+  public double getQueryCount(String name, String... tags) {
+    return getProcess().getMeterRegistry().counter("raftgraph.query.index." + name, tags).count();
+  }
+
   List<String> listFiles() {
     return indexMachine.disk.list("traversal-index");
   }
 
-  void awaitReady() {
+  public void awaitReady() {
     cluster.runUntil(
         () ->
             indexMachine.process != null

@@ -24,18 +24,18 @@ public final class QueryBudget {
   private long otherBytes;
   private long reservedBytes;
 
-  /** Creates a budget; {@code requestedEdgeCount} is unsigned, and 0 selects the node's limit. */
-  QueryBudget(QueryResources resources, long requestedEdgeCount) {
+  QueryBudget(QueryResources resources, long maxEdgeCount) {
     this.resources = resources;
-    this.maxEdgeCount =
-        requestedEdgeCount > 0
-            ? Math.min(requestedEdgeCount, resources.maxEdgeCount)
-            : resources.maxEdgeCount;
+    this.maxEdgeCount = maxEdgeCount;
   }
 
   public SliceTable createTable(long expectedSize) {
     tables.add(new SliceTable(expectedSize));
     return tables.getLast();
+  }
+
+  public void addTable(SliceTable table) {
+    tables.add(table);
   }
 
   /** Returns the table for the request's final vertices, which usually waits for no message. */

@@ -18,12 +18,12 @@ import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.Consistency;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
+import io.raftgraph.protocol.v1.ShardRead;
 import io.raftgraph.protocol.v1.TraverseResponse;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -88,8 +88,8 @@ public final class QueryExecution {
 
     this.bookmark = options.decodeBookmark(resources.loop.getTopology());
     this.deadlineNs = deadlineNs;
-    this.lastRunNs = deadlineNs - getTimeoutNs(resources, options);
-    this.budget = new QueryBudget(resources, options.maxEdgesExamined());
+    this.lastRunNs = deadlineNs - resources.getTimeoutNs(options);
+    this.budget = new QueryBudget(resources, resources.getMaxEdgeCount(options));
     this.start = start;
     this.profiler = options.profile() ? new QueryProfiler(resources.loop) : null;
   }
@@ -99,23 +99,18 @@ public final class QueryExecution {
       QueryResources resources,
       ReadOptions options,
       RequestContext context,
+      long arrivalNs,
       Consumer<QueryExecution> plan) {
-    long timeoutNs = getTimeoutNs(resources, options);
+    long timeoutNs = resources.getTimeoutNs(options);
     new QueryExecution(
             resources,
             options,
             context,
-            resources.loop.getNowNs() + timeoutNs,
+            arrivalNs + timeoutNs,
             resources.barrier.getRequestStart(),
             plan,
             !context.isRackLocal())
         .runPlan();
-  }
-
-  private static long getTimeoutNs(QueryResources resources, ReadOptions options) {
-    return options.timeoutMs() == 0
-        ? resources.defaultTimeoutNs
-        : TimeUnit.MILLISECONDS.toNanos(Integer.toUnsignedLong(options.timeoutMs()));
   }
 
   public ReadBarrier.RequestStart getStart() {
@@ -231,6 +226,22 @@ public final class QueryExecution {
 
   public void addShardRead(int shard, long appliedIndex, long lagEntries, long lagMs) {
     shardReads.addRead(shard, appliedIndex, lagEntries, lagMs);
+  }
+
+  /**
+   * Takes over the steps that ran on the index. No later step sees an older state than they did.
+   */
+  public void continueRead(PartialRead steps) {
+    steps.responseFields().writeTo(getResponse());
+    isTruncated = steps.isTruncated();
+    budget.addExaminedEdges(steps.examinedEdgeCount());
+    for (ShardRead read : steps.shardReads()) {
+      addShardRead(read.getShard(), read.getAppliedIndex(), read.getLagEntries(), read.getLagMs());
+      observedIndexes.addIndex(read.getShard(), read.getAppliedIndex());
+    }
+    if (profiler != null && steps.profiler() != null) {
+      profiler.addSamples(steps.profiler());
+    }
   }
 
   /** Returns the lowest index at which the request has read {@code shard}. */
@@ -351,21 +362,10 @@ public final class QueryExecution {
   public void respond() {
 
     WireWriter response = getResponse();
-    if (isTruncated) {
-      response.writeVarintField(TraverseResponse.TRUNCATED_FIELD_NUMBER, 1);
-    }
     shardReads.writeFields(response);
     shardReads.countReads(resources.shardReadCounters, resources.loop.getIndex());
-    if (budget.getExaminedEdgeCount() > 0) {
-      response.writeVarintField(
-          TraverseResponse.EDGES_EXAMINED_FIELD_NUMBER, budget.getExaminedEdgeCount());
-    }
-    if (profiler != null) {
-      profiler.addSample(0, budget.getExaminedEdgeCount(), messageCount);
-      response
-          .writeDelimitedTag(TraverseResponse.PROFILE_FIELD_NUMBER)
-          .writeMessage(profiler.createProfile());
-    }
+    beginStep(0);
+    writeSummary(isTruncated, budget.getExaminedEdgeCount(), profiler, response);
     isFinished = true;
     if (openClaims.isEmpty()) {
       sendResponse(response.array(), response.size());
@@ -376,6 +376,25 @@ public final class QueryExecution {
       byte[] copy = response.toByteArray();
       budget.releaseAllExcept(copy.length);
       awaitClaims(() -> sendResponse(copy, copy.length));
+    }
+  }
+
+  /** Appends {@code truncated}, {@code edges_examined} and the profile. */
+  public static void writeSummary(
+      boolean isTruncated,
+      long examinedEdgeCount,
+      @Nullable QueryProfiler profiler,
+      WireWriter response) {
+    if (isTruncated) {
+      response.writeVarintField(TraverseResponse.TRUNCATED_FIELD_NUMBER, 1);
+    }
+    if (examinedEdgeCount > 0) {
+      response.writeVarintField(TraverseResponse.EDGES_EXAMINED_FIELD_NUMBER, examinedEdgeCount);
+    }
+    if (profiler != null) {
+      response
+          .writeDelimitedTag(TraverseResponse.PROFILE_FIELD_NUMBER)
+          .writeMessage(profiler.createProfile());
     }
   }
 
@@ -431,7 +450,7 @@ public final class QueryExecution {
    * long wait points to a silent shard instead.
    */
   private boolean hasTimedOutWorking() {
-    return longestWaitNs < getTimeoutNs(resources, options) / 2
+    return longestWaitNs < resources.getTimeoutNs(options) / 2
         && budget.getExaminedEdgeCount() > resources.maxEdgeCount / LARGE_REQUEST_DIVISOR;
   }
 

@@ -16,6 +16,11 @@ public interface QueryPlan {
   /** Returns whether the plan also answers that request with any other start vertex and windows. */
   boolean isReusable();
 
+  /** Returns whether one call to one shard answers the request. */
+  default boolean readsOneVertex() {
+    return false;
+  }
+
   /** Returns the plan of that request with other {@code windows}, one for each step. */
   QueryPlan withWindows(List<TimeWindow> windows);
 

@@ -9,20 +9,24 @@ import java.util.concurrent.TimeUnit;
 /**
  * Measures the steps of a request that has {@code profile} set. A step lasts until the next begins.
  */
-final class QueryProfiler {
+public final class QueryProfiler {
   /** The request's totals at the beginning of a step, or at its end. */
   private record Sample(long timeNs, int vertexCount, long edgeCount, long messageCount) {}
 
   private final EngineLoop loop;
   private final List<Sample> samples = new ArrayList<>();
 
-  QueryProfiler(EngineLoop loop) {
+  public QueryProfiler(EngineLoop loop) {
     this.loop = loop;
   }
 
-  void addSample(int vertexCount, long edgeCount, long messageCount) {
+  public void addSample(int vertexCount, long edgeCount, long messageCount) {
     loop.refreshClock();
     samples.add(new Sample(loop.getNowNs(), vertexCount, edgeCount, messageCount));
+  }
+
+  void addSamples(QueryProfiler earlierSteps) {
+    samples.addAll(earlierSteps.samples);
   }
 
   QueryProfile createProfile() {

@@ -8,6 +8,7 @@ import io.raftgraph.engine.query.limit.LargeReadAdmission;
 import io.raftgraph.engine.query.limit.QueryLimits;
 import io.raftgraph.engine.query.limit.QueryMemory;
 import io.raftgraph.engine.query.limit.SliceScheduler;
+import io.raftgraph.engine.query.request.ReadOptions;
 import io.raftgraph.engine.query.routing.HopHedger;
 import io.raftgraph.engine.query.routing.ReplicaSelector;
 import io.raftgraph.engine.query.routing.ShardGrouper;
@@ -16,6 +17,7 @@ import io.raftgraph.engine.runtime.Settings;
 import io.raftgraph.engine.shard.ReplicaViews;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
+import java.util.concurrent.TimeUnit;
 
 /** What the reads of one event loop share. Owned by that loop. */
 public final class QueryResources {
@@ -83,5 +85,19 @@ public final class QueryResources {
     this.scheduler = new SliceScheduler(loop);
     this.declinedItemCounter = loop.getMeterRegistry().counter("raftgraph.query.declined.vertices");
     this.partitionNumbersByShard = new int[loop.getTopology().getShardCount()];
+  }
+
+  public long getTimeoutNs(ReadOptions options) {
+    return options.timeoutMs() == 0
+        ? defaultTimeoutNs
+        : TimeUnit.MILLISECONDS.toNanos(Integer.toUnsignedLong(options.timeoutMs()));
+  }
+
+  /** Returns the number of edges that a request with {@code options} may examine. */
+  public long getMaxEdgeCount(ReadOptions options) {
+    // The request's limit is unsigned, and 0 selects the node's.
+    return options.maxEdgesExamined() > 0
+        ? Math.min(options.maxEdgesExamined(), maxEdgeCount)
+        : maxEdgeCount;
   }
 }

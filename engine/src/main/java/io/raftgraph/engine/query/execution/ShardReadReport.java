@@ -6,7 +6,7 @@ import io.raftgraph.protocol.wire.WireWriter;
 import java.util.Arrays;
 
 /** Collects the {@code shards} field of a response. */
-final class ShardReadReport {
+public final class ShardReadReport {
   private static final long[] NO_VALUES = {};
 
   /** Two per shard: its number and its applied index. */
@@ -19,6 +19,19 @@ final class ShardReadReport {
 
   /** A Bloom filter of the shards. */
   private long shardBits;
+
+  /** Appends one {@link ShardRead} field. */
+  public static void writeField(
+      int shard, long appliedIndex, long lagEntries, long lagMs, WireWriter response) {
+    int start = response.beginDelimitedField(TraverseResponse.SHARDS_FIELD_NUMBER);
+    response.writeVarintField(ShardRead.SHARD_FIELD_NUMBER, shard);
+    response.writeVarintField(ShardRead.APPLIED_INDEX_FIELD_NUMBER, appliedIndex);
+    if (lagEntries != 0 || lagMs != 0) {
+      response.writeVarintField(ShardRead.LAG_ENTRIES_FIELD_NUMBER, lagEntries);
+      response.writeVarintField(ShardRead.LAG_MS_FIELD_NUMBER, lagMs);
+    }
+    response.endDelimited(start);
+  }
 
   void addRead(int shard, long appliedIndex, long lagEntries, long lagMs) {
     int offset = (shardBits & (1L << shard)) == 0 ? valueCount : 0;
@@ -52,14 +65,13 @@ final class ShardReadReport {
 
   void writeFields(WireWriter response) {
     for (int offset = 0; offset < valueCount; offset += 2) {
-      int start = response.beginDelimitedField(TraverseResponse.SHARDS_FIELD_NUMBER);
-      response.writeVarintField(ShardRead.SHARD_FIELD_NUMBER, positions[offset]);
-      response.writeVarintField(ShardRead.APPLIED_INDEX_FIELD_NUMBER, positions[offset + 1]);
-      if (offset < lags.length && (lags[offset] != 0 || lags[offset + 1] != 0)) {
-        response.writeVarintField(ShardRead.LAG_ENTRIES_FIELD_NUMBER, lags[offset]);
-        response.writeVarintField(ShardRead.LAG_MS_FIELD_NUMBER, lags[offset + 1]);
-      }
-      response.endDelimited(start);
+      boolean hasLag = offset < lags.length;
+      writeField(
+          (int) positions[offset],
+          positions[offset + 1],
+          hasLag ? lags[offset] : 0,
+          hasLag ? lags[offset + 1] : 0,
+          response);
     }
   }
 

@@ -59,6 +59,11 @@ public final class GetPlan implements QueryPlan {
   }
 
   @Override
+  public boolean readsOneVertex() {
+    return true;
+  }
+
+  @Override
   public QueryPlan withWindows(List<TimeWindow> windows) {
     return this;
   }

@@ -62,10 +62,7 @@ final class PathEnumeration {
     this.startVertices = startVertices;
     this.writer = new ResultWriter(execution, TraverseResponse.PATHS_FIELD_NUMBER, plan.selection);
     this.isSimple = request.getResult() == TraverseRequest.Result.SIMPLE_PATHS;
-    // Two hop ranges can divide the edges of one path in several ways.
-    boolean mayRepeat =
-        isSimple || request.getStepsList().stream().filter(Step::hasMaxHops).count() > 1;
-    this.writtenPaths = mayRepeat ? execution.getBudget().createTable(0) : null;
+    this.writtenPaths = plan.mayRepeatPaths() ? execution.getBudget().createTable(0) : null;
     this.frames = new Frame[hops.stream().mapToInt(List::size).sum()];
     Arrays.setAll(frames, _ -> new Frame());
   }

@@ -108,7 +108,14 @@ final class Traversal implements Consumer<Hop> {
         // The start vertices stay in use.
         hop.releaseEdges(execution.getBudget());
       }
-      stepIndex++;
+    }
+    continueAfter(stepIndex + 1, neighbors);
+  }
+
+  /** Continues with the {@code neighbors} of the last of {@code stepCount} completed steps. */
+  void continueAfter(int stepCount, SliceTable neighbors) {
+    if (stepCount < plan.getStepCount()) {
+      stepIndex = stepCount;
       expandStep(neighbors);
     } else if (request.getResult() == Result.VERTICES) {
 

@@ -98,7 +98,7 @@ public final class TraversalPlan implements QueryPlan {
   }
 
   @Override
-  public QueryPlan withWindows(List<TimeWindow> newWindows) {
+  public TraversalPlan withWindows(List<TimeWindow> newWindows) {
     return new TraversalPlan(this, newWindows);
   }
 
@@ -118,17 +118,45 @@ public final class TraversalPlan implements QueryPlan {
   }
 
   @Override
+  public boolean readsOneVertex() {
+    return request.getStartCount() == 1
+        && expansions.length == 1
+        && !hasHopRange
+        && vertexLookup == null
+        && !FilteredExpansion.isNeeded(request.getSteps(0))
+        && !AggregateRequests.readsNeighbors(request.getAggregates());
+  }
+
+  @Override
   public void start(QueryExecution execution, List<Slice> startIds) {
-    SliceTable startVertices = execution.getBudget().createTable(startIds.size());
-    for (int index = 0; index < startIds.size(); index++) {
-      int startIndex = startVertices.intern(startIds.get(index));
-      startVertices.setValue(startIndex, 1L << startIndex);
-    }
+    SliceTable startVertices = createStartTable(execution, startIds);
     if (tracksPaths) {
       new PathTracker(execution, this, startVertices).expandStart();
     } else {
       new Traversal(execution, this, startVertices).expandStart();
     }
+  }
+
+  /**
+   * Runs the plan after its first {@code stepCount} steps. It must neither track nor return paths,
+   * and must return vertices if no step remains.
+   *
+   * @param neighbors those of the last completed step, with the values that {@link Traversal} has
+   */
+  public void resume(
+      QueryExecution execution, List<Slice> startIds, int stepCount, SliceTable neighbors) {
+    execution.getBudget().addTable(neighbors);
+    new Traversal(execution, this, createStartTable(execution, startIds))
+        .continueAfter(stepCount, neighbors);
+  }
+
+  private static SliceTable createStartTable(QueryExecution execution, List<Slice> startIds) {
+    SliceTable startVertices = execution.getBudget().createTable(startIds.size());
+    for (int index = 0; index < startIds.size(); index++) {
+      int startIndex = startVertices.intern(startIds.get(index));
+      startVertices.setValue(startIndex, 1L << startIndex);
+    }
+    return startVertices;
   }
 
   int getStepCount() {
@@ -152,6 +180,13 @@ public final class TraversalPlan implements QueryPlan {
   public boolean tracksStart() {
     return request.getAggregates().getGroupByStart()
         || request.getResult() == Result.COMMON_VERTICES;
+  }
+
+  /** Returns whether a search over the hops can find one element of the result twice. */
+  public boolean mayRepeatPaths() {
+    // Two hop ranges can divide the edges of one path in several ways.
+    return request.getResult() == Result.SIMPLE_PATHS
+        || request.getStepsList().stream().filter(Step::hasMaxHops).count() > 1;
   }
 
   boolean canAggregateOnShards() {

@@ -1,0 +1,217 @@
+package io.raftgraph.engine.query.index;
+
+import io.raftgraph.engine.index.IndexRead;
+import io.raftgraph.engine.index.IndexReads;
+import io.raftgraph.engine.query.barrier.ReadBarrier;
+import io.raftgraph.engine.query.execution.QueryExecution;
+import io.raftgraph.engine.query.execution.QueryProfiler;
+import io.raftgraph.engine.query.execution.QueryResources;
+import io.raftgraph.engine.query.index.operator.FallbackException;
+import io.raftgraph.engine.query.index.operator.FallbackReason;
+import io.raftgraph.engine.query.index.operator.IndexSession;
+import io.raftgraph.engine.query.index.operator.LaggingShardException;
+import io.raftgraph.engine.query.index.plan.IndexPlan;
+import io.raftgraph.engine.query.index.plan.IndexPrefix;
+import io.raftgraph.engine.query.request.ReadOptions;
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.shard.Waiter;
+import io.raftgraph.graph.schema.IndexLayout;
+import io.raftgraph.index.IndexReader;
+import io.raftgraph.index.TraversalIndex;
+import io.raftgraph.protocol.RaftGraphException;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs reads on the traversal index, each to its end on one pinned state, so that no step sees an
+ * older state than an earlier one. A read that the index does not finish leaves no trace: it runs
+ * again from its start, here or on the shards. Owned by one loop.
+ */
+final class IndexReadRunner {
+  /** A read on the index may do the work of this many slices, because an edge costs far less. */
+  private static final int SLICES_PER_READ = 16;
+
+  /** Keeps a read on the index far below {@code query.max_memory}, which it does not track. */
+  private static final int MEMORY_BYTES_PER_COST_UNIT = 128;
+
+  /** Reads that wait for the same coverage, and then run back to back. */
+  private final class Batch implements Runnable, Waiter {
+    private final IndexRead coverage;
+    private final List<PlannedRead> reads;
+    private int completedCount;
+
+    Batch(IndexRead coverage, List<PlannedRead> reads) {
+      this.coverage = coverage;
+      this.reads = reads;
+    }
+
+    @Override
+    public void run() {
+      IndexReader reader = indexReads.acquireReader(coverage);
+      if (reader == null) {
+        abort(FallbackReason.NOT_READY);
+        return;
+      }
+      IndexSession current = getSession(reader, coverage.getIndex());
+      long cost = 0;
+      while (completedCount < reads.size() && cost < maxCost) {
+        runRead(current, coverage, reads.get(completedCount++));
+        cost += maxCost - current.getBudget().getRemainingCost();
+      }
+      indexReads.releaseReader(reader);
+      if (completedCount < reads.size()) {
+        loop.continueAfterOutput(this);
+      }
+    }
+
+    @Override
+    public void onReady() {
+      run();
+    }
+
+    @Override
+    public void onAborted() {
+      abort(FallbackReason.LAGGING);
+    }
+
+    private void abort(FallbackReason reason) {
+      while (completedCount < reads.size()) {
+        fallBack(reads.get(completedCount++), reason);
+      }
+    }
+  }
+
+  private final QueryResources resources;
+  private final EngineLoop loop;
+  private final IndexReads indexReads;
+  private final IndexReadCounters counters;
+  private final long maxCost;
+
+  private @Nullable IndexSession session;
+
+  IndexReadRunner(QueryResources resources, IndexReads indexReads) {
+    this.resources = resources;
+    this.loop = resources.loop;
+    this.indexReads = indexReads;
+    this.counters = new IndexReadCounters(loop.getMeterRegistry());
+    this.maxCost =
+        Math.min(
+            (long) SLICES_PER_READ * resources.sliceEdgeCount,
+            resources.maxQueryBytes / MEMORY_BYTES_PER_COST_UNIT);
+  }
+
+  /**
+   * Runs {@code reads}, which this takes over. A null {@code coverage} leaves them to the shards.
+   */
+  void startReads(@Nullable IndexRead coverage, List<PlannedRead> reads) {
+    if (coverage == null) {
+      reads.forEach(read -> fallBack(read, FallbackReason.NOT_READY));
+    } else if (coverage.isRoundComplete()) {
+      loop.runAfterOutput(new Batch(coverage, reads));
+    } else {
+      coverage.awaitRound(new Batch(coverage, reads));
+    }
+  }
+
+  void countFallback(FallbackReason reason) {
+    counters.countFallback(reason);
+  }
+
+  void fallBack(PlannedRead read, FallbackReason reason) {
+    countFallback(reason);
+    runOnShards(read);
+  }
+
+  void runOnShards(PlannedRead read) {
+    runOnShards(read, read);
+  }
+
+  private void runOnShards(PlannedRead read, Consumer<QueryExecution> plan) {
+    if (read.context() instanceof ForwardedRead forwarded) {
+      forwarded.decline();
+      return;
+    }
+    try {
+      QueryExecution.start(resources, read.options(), read.context(), read.arrivalNs(), plan);
+    } catch (RaftGraphException e) {
+      // A recovery can invalidate the bookmark while a read waits for the index.
+      read.context().fail(e.getDetail());
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private IndexSession getSession(IndexReader reader, TraversalIndex index) {
+    if (session == null || session.getReader() != reader) {
+      session = new IndexSession(reader, index.getLayout(), index.getShardCount());
+    }
+    return session;
+  }
+
+  /** Answers {@code read}, makes it wait, or leaves it to the shards. */
+  private void runRead(IndexSession current, IndexRead coverage, PlannedRead read) {
+    ReadOptions options = read.options();
+    current.beginRead(
+        coverage,
+        maxCost,
+        resources.getMaxEdgeCount(options),
+        options.profile() ? new QueryProfiler(loop) : null);
+    Consumer<QueryExecution> remainder;
+    try {
+      remainder = runPlan(current, coverage.getIndex().getLayout(), read);
+    } catch (RuntimeException e) {
+      handleException(e, coverage, read);
+      return;
+    }
+    if (remainder == null) {
+      counters.countAnswer();
+      read.context().respond(current.getResponse().array(), 0, current.getResponse().size());
+    } else {
+      counters.countPartialAnswer();
+      runOnShards(read, remainder);
+    }
+  }
+
+  /** Returns the rest of the request, or null if the session has the whole response. */
+  private @Nullable Consumer<QueryExecution> runPlan(
+      IndexSession current, IndexLayout layout, PlannedRead read) {
+    if (read.context().isCancelled()
+        || loop.getNowNs() - read.arrivalNs() > resources.getTimeoutNs(read.options())) {
+      throw new FallbackException(FallbackReason.ERROR);
+    }
+    IndexPlan plan = read.query().findIndexPlan(layout);
+    if (plan != null) {
+      plan.run(current, read.startIds(), read.windows());
+      current.finishResponse();
+      return null;
+    }
+    IndexPrefix prefix = read.query().findIndexPrefix(layout);
+    if (prefix == null) {
+      throw new FallbackException(FallbackReason.UNCOVERED);
+    }
+    return prefix.run(current, read.startIds(), read.windows());
+  }
+
+  private void handleException(RuntimeException exception, IndexRead coverage, PlannedRead read) {
+    switch (exception) {
+      case LaggingShardException lagging -> {
+        counters.countRetry();
+        // As for a replica's barrier, most of the timeout remains for another attempt.
+        long waitEndNs =
+            read.arrivalNs() + ReadBarrier.getTimeoutNs(resources.getTimeoutNs(read.options()));
+        coverage.awaitCoverage(
+            lagging.getShard(),
+            lagging.getVertexHash(),
+            0,
+            waitEndNs,
+            new Batch(coverage, List.of(read)));
+      }
+      case FallbackException fallback -> fallBack(read, fallback.getReason());
+      case RaftGraphException _ -> fallBack(read, FallbackReason.ERROR);
+      default -> {
+        loop.getNode().getFailures().recordFailure("a read on the traversal index", exception);
+        fallBack(read, FallbackReason.ERROR);
+      }
+    }
+  }
+}

@@ -1,0 +1,96 @@
+package io.raftgraph.engine.query.index;
+
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import io.raftgraph.engine.index.IndexReads;
+import io.raftgraph.engine.query.execution.QueryResources;
+import io.raftgraph.engine.query.index.operator.FallbackReason;
+import io.raftgraph.engine.query.request.ReadOptions;
+import io.raftgraph.engine.runtime.Endpoints;
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.IndexNodes;
+import io.raftgraph.graph.schema.IndexLayout;
+import io.raftgraph.graph.store.Slice;
+import io.raftgraph.index.TraversalIndex;
+import io.raftgraph.protocol.Bookmark;
+import io.raftgraph.protocol.v1.Consistency;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * Starts each read of one loop on a traversal index if that covers it, and otherwise on the shards.
+ * The covered leader reads of one cycle, such as those of a {@code MultiRead}, wait for one quorum
+ * round and run back to back.
+ */
+public final class ReadDispatcher {
+  private final EngineLoop loop;
+  private final IndexReads indexReads;
+  private final IndexNodes indexNodes;
+  private final IndexReadRunner runner;
+  private final ReadForwarder forwarder;
+  private final Runnable roundTask = this::beginRound;
+
+  /** The covered leader reads that have arrived in this cycle. */
+  private List<PlannedRead> leaderReads = new ArrayList<>();
+
+  public ReadDispatcher(
+      QueryResources resources, IndexReads indexReads, Supplier<IndexLayout> declaredLayout) {
+    this.loop = resources.loop;
+    this.indexReads = indexReads;
+    this.indexNodes = loop.getNode().getIndexNodes();
+    this.runner = new IndexReadRunner(resources, indexReads);
+    this.forwarder = new ReadForwarder(loop, declaredLayout, runner::runOnShards);
+  }
+
+  /**
+   * Registers {@code handler} for the requests that other nodes forward. All nodes must add the
+   * same types in the same order.
+   *
+   * @return the number of the type, for {@link #startRead}
+   */
+  public int addRequestType(
+      Parser<? extends MessageLite> parser, Endpoints.EncodedHandler handler) {
+    return forwarder.addReceiver(parser, handler);
+  }
+
+  /**
+   * Starts {@code read}, or throws a {@code RaftGraphException} without completing it. {@code
+   * request} is its encoding, which is used only during this call.
+   */
+  public void startRead(PlannedRead read, int typeNumber, Slice request) {
+    TraversalIndex index = indexReads.getIndex();
+    if (index == null) {
+      if (indexNodes.getOwnStatus() != null && indexNodes.getDeclaration() != null) {
+        runner.countFallback(FallbackReason.NOT_READY);
+      }
+      if (!forwarder.tryForward(read, typeNumber, request)) {
+        runner.runOnShards(read);
+      }
+    } else if (read.query().findIndexPlan(index.getLayout()) != null
+        || read.query().findIndexPrefix(index.getLayout()) != null) {
+      startCoveredRead(read);
+    } else {
+      runner.fallBack(read, FallbackReason.UNCOVERED);
+    }
+  }
+
+  private void startCoveredRead(PlannedRead read) {
+    ReadOptions options = read.options();
+    Bookmark bookmark = options.decodeBookmark(loop.getTopology());
+    if (options.consistency() == Consistency.FOLLOWER) {
+      runner.startReads(indexReads.beginFollowerRead(options.maxLagMs(), bookmark), List.of(read));
+      return;
+    }
+    if (leaderReads.isEmpty()) {
+      loop.runAtCycleEnd(roundTask);
+    }
+    leaderReads.add(read);
+  }
+
+  private void beginRound() {
+    List<PlannedRead> reads = leaderReads;
+    leaderReads = new ArrayList<>(reads.size());
+    runner.startReads(indexReads.beginLeaderRead(), reads);
+  }
+}

@@ -1,0 +1,15 @@
+package io.raftgraph.engine.query.index.operator;
+
+/** Why an index node left a read to the shards. */
+public enum FallbackReason {
+  /** The index is being built, is catching up, or has reached its memory limit. */
+  NOT_READY,
+  /** The read needs something that the schema's {@code traversal_index} does not declare. */
+  UNCOVERED,
+  /** The read needs more work than a loop does without yielding, or more than its budget. */
+  TOO_LARGE,
+  /** The index could not show in time that it is current for a shard. */
+  LAGGING,
+  /** The read fails, times out or was cancelled. The shards' path reports every error. */
+  ERROR
+}

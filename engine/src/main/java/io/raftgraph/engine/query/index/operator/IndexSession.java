@@ -1,0 +1,188 @@
+package io.raftgraph.engine.query.index.operator;
+
+import io.raftgraph.engine.index.IndexRead;
+import io.raftgraph.engine.query.execution.PartialRead;
+import io.raftgraph.engine.query.execution.QueryExecution;
+import io.raftgraph.engine.query.execution.QueryProfiler;
+import io.raftgraph.engine.query.operator.Expansion;
+import io.raftgraph.graph.schema.IndexLayout;
+import io.raftgraph.graph.store.Slice;
+import io.raftgraph.graph.traversal.EdgeListReader;
+import io.raftgraph.graph.traversal.TimeOrders;
+import io.raftgraph.graph.traversal.TimeWindow;
+import io.raftgraph.index.IndexReader;
+import io.raftgraph.protocol.v1.TraverseResponse;
+import io.raftgraph.protocol.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of the one read that a loop is running on an {@link IndexReader}: its tables, edges,
+ * budget and response. All steps of a read see the same pinned state. Reused by the next read, so
+ * that the buffers stay in the processor's cache.
+ */
+public final class IndexSession {
+  private static final int INITIAL_VERTEX_COUNT = 256;
+
+  private final IndexReader reader;
+  private final WorkBudget budget = new WorkBudget();
+  private final CoveredVertices vertices;
+  private final RowReader rows;
+  private final EdgeColumns edges;
+  private final StepScanner scanner;
+  private final WireWriter response = new WireWriter();
+  private final List<LongTable> tables = new ArrayList<>();
+
+  private int[] prefetchedVertices = new int[INITIAL_VERTEX_COUNT];
+  private int usedTableCount;
+  private @Nullable QueryProfiler profiler;
+  private boolean isTruncated;
+
+  public IndexSession(IndexReader reader, IndexLayout layout, int shardCount) {
+    this.reader = reader;
+    this.vertices = new CoveredVertices(reader, shardCount, budget);
+    this.rows = new RowReader(reader, layout, vertices, budget);
+    this.edges = new EdgeColumns(reader, layout, vertices);
+    this.scanner = new StepScanner(this, reader, edges, budget);
+  }
+
+  /** Starts a read. The reader must stay begun until {@link #finishResponse}. */
+  public void beginRead(
+      IndexRead read,
+      long maxCost,
+      long maxExaminedEdgeCount,
+      @Nullable QueryProfiler newProfiler) {
+    budget.reset(maxCost, maxExaminedEdgeCount);
+    vertices.reset(read);
+    edges.truncate(0);
+    response.clear();
+    usedTableCount = 0;
+    profiler = newProfiler;
+    isTruncated = false;
+  }
+
+  public IndexReader getReader() {
+    return reader;
+  }
+
+  public WorkBudget getBudget() {
+    return budget;
+  }
+
+  public CoveredVertices getVertices() {
+    return vertices;
+  }
+
+  public RowReader getRows() {
+    return rows;
+  }
+
+  public EdgeColumns getEdges() {
+    return edges;
+  }
+
+  /** Returns the writer of the encoded response's fields. */
+  public WireWriter getResponse() {
+    return response;
+  }
+
+  public boolean isTruncated() {
+    return isTruncated;
+  }
+
+  public void markTruncated() {
+    isTruncated = true;
+  }
+
+  /** Returns an empty table that is valid until the end of the read. */
+  public LongTable createTable() {
+    if (usedTableCount == tables.size()) {
+      tables.add(new LongTable());
+    }
+    return tables.get(usedTableCount++).clear();
+  }
+
+  /** Returns a table that holds {@code vertex}. */
+  public LongTable createTable(int vertex) {
+    LongTable table = createTable();
+    table.intern(vertex);
+    return table;
+  }
+
+  /** Expands {@code frontier} as the next step, and reports truncation and missing starts. */
+  public IndexHop expand(
+      IndexStep step, TimeWindow window, LongTable frontier, Expansion.Input input) {
+    addProfileSample(frontier.size());
+    if (frontier.size() > 1) {
+      int count = collectVertices(frontier);
+      reader.prefetchVertices(prefetchedVertices, 0, count);
+    }
+    scanner.prepareStep(step);
+    int[] firstEdges = new int[frontier.size() + 1];
+    firstEdges[0] = edges.size();
+    for (int index = 0; index < frontier.size(); index++) {
+      int vertex = frontier.getVertex(index);
+      long minRank =
+          input == Expansion.Input.RANKED_VERTICES
+              ? frontier.getValue(index)
+              : TimeOrders.UNBOUNDED;
+      byte status =
+          scanner.selectEdges(step, vertex, window, minRank, input == Expansion.Input.START);
+      if (status == EdgeListReader.MISSING) {
+        vertices.writeIdField(vertex, TraverseResponse.MISSING_START_FIELD_NUMBER, response);
+      } else if (status != EdgeListReader.COMPLETE) {
+        isTruncated = true;
+      }
+      firstEdges[index + 1] = edges.size();
+    }
+    return new IndexHop(frontier, firstEdges);
+  }
+
+  /** Starts to load the keys of the vertices in {@code table}. */
+  public void prefetchKeys(LongTable table) {
+    int count = collectVertices(table);
+    reader.prefetchKeys(prefetchedVertices, 0, count);
+  }
+
+  /** Adds the fields that all read responses share. */
+  public void finishResponse() {
+    vertices.writeShardReads(response);
+    addProfileSample(0);
+    QueryExecution.writeSummary(isTruncated, budget.getExaminedEdgeCount(), profiler, response);
+    response.writeVarintField(TraverseResponse.ANSWERED_BY_INDEX_FIELD_NUMBER, 1);
+  }
+
+  /** Returns what the steps so far add to a response that the shards complete. */
+  public PartialRead createPartialRead() {
+    return new PartialRead(
+        Slice.of(response.toByteArray()),
+        isTruncated,
+        budget.getExaminedEdgeCount(),
+        vertices.listShardReads(),
+        profiler);
+  }
+
+  private void addProfileSample(int vertexCount) {
+    if (profiler != null) {
+      profiler.addSample(vertexCount, budget.getExaminedEdgeCount(), 0);
+    }
+  }
+
+  /** Copies the vertices that the index knows to {@link #prefetchedVertices}, and counts them. */
+  private int collectVertices(LongTable table) {
+    // The cost of using them would end the read anyway.
+    if ((long) table.size() * WorkBudget.LOOKUP_COST > budget.getRemainingCost()) {
+      return 0;
+    }
+    if (table.size() > prefetchedVertices.length) {
+      prefetchedVertices = new int[2 * table.size()];
+    }
+    int count = 0;
+    for (int index = 0; index < table.size(); index++) {
+      prefetchedVertices[count] = table.getVertex(index);
+      count += prefetchedVertices[count] >= 0 ? 1 : 0;
+    }
+    return count;
+  }
+}

@@ -1,0 +1,73 @@
+package io.raftgraph.engine.query.index.operator;
+
+import static java.util.Objects.requireNonNull;
+
+import io.raftgraph.graph.schema.IndexLayout;
+import io.raftgraph.graph.store.PropertySource;
+import io.raftgraph.graph.traversal.Projection;
+import io.raftgraph.index.IndexReader;
+import io.raftgraph.index.IndexedVertexCursor;
+import io.raftgraph.protocol.v1.Vertex;
+import io.raftgraph.protocol.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the rows of vertices. As on the shards, one that does not exist has no properties. */
+public final class RowReader {
+  public static final PropertySource NO_PROPERTIES = (_, _) -> false;
+
+  private final IndexLayout layout;
+  private final IndexedVertexCursor cursor;
+  private final CoveredVertices vertices;
+  private final WorkBudget budget;
+
+  RowReader(IndexReader reader, IndexLayout layout, CoveredVertices vertices, WorkBudget budget) {
+    this.layout = layout;
+    this.cursor = new IndexedVertexCursor(reader);
+    this.vertices = vertices;
+    this.budget = budget;
+  }
+
+  /** Returns whether {@code vertex} exists, and then makes its row the current one. */
+  public boolean findRow(int vertex, @Nullable RowSelection selection) {
+    budget.addCost(WorkBudget.LOOKUP_COST);
+    vertices.requireCoverage(vertex);
+    if (vertex < 0 || !cursor.find(vertex)) {
+      FallbackException.requireCovered(layout.findVertexLabel(vertices.getLabel(vertex)) != null);
+      return false;
+    }
+    FallbackException.requireCovered(
+        selection == null || selection.isCovered(requireNonNull(cursor.getIndexedLabel())));
+    return true;
+  }
+
+  /** Returns the selected properties of {@code vertex}, which are valid until the next lookup. */
+  public PropertySource getProperties(int vertex, RowSelection selection) {
+    return findRow(vertex, selection) ? cursor : NO_PROPERTIES;
+  }
+
+  public boolean acceptsVertex(int vertex, RowSelection selection) {
+    return selection.acceptsRow(getProperties(vertex, selection));
+  }
+
+  /** Returns the version of the current row. */
+  public long getVersion() {
+    return cursor.version();
+  }
+
+  /** Appends each selected property of the current row as field {@code fieldNumber}. */
+  public void writeProperties(RowSelection selection, int fieldNumber, WireWriter output) {
+    int start = output.size();
+    cursor.writeProperties(selection.getNameFilter(), output);
+    Projection.setFieldNumber(output.array(), start, output.size(), fieldNumber);
+  }
+
+  /** Appends the fields of a {@link Vertex} that follow its id. */
+  public void writeDetails(int vertex, RowSelection selection, WireWriter output) {
+    if (findRow(vertex, selection)) {
+      int start = output.beginDelimitedField(Vertex.PROPERTIES_FIELD_NUMBER);
+      cursor.writeProperties(selection.getNameFilter(), output);
+      output.endDelimited(start);
+      output.writeVarintField(Vertex.VERSION_FIELD_NUMBER, cursor.version());
+    }
+  }
+}

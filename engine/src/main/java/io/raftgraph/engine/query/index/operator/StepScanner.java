@@ -1,0 +1,217 @@
+package io.raftgraph.engine.query.index.operator;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.raftgraph.graph.store.Slice;
+import io.raftgraph.graph.traversal.EdgeListReader;
+import io.raftgraph.graph.traversal.PropertyFilter;
+import io.raftgraph.graph.traversal.TimeOrders;
+import io.raftgraph.graph.traversal.TimeWindow;
+import io.raftgraph.index.IndexReader;
+import io.raftgraph.index.IndexedEdgeCursor;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies an {@link IndexStep} to one vertex, and appends the selected edges to the read's {@link
+ * EdgeColumns}. It is the index's counterpart of {@code ExpandOperator} and {@code
+ * FilteredExpansion}. Reusable.
+ */
+final class StepScanner {
+  /** The most neighbors whose rows are prefetched together. */
+  private static final int MAX_CANDIDATE_COUNT = 64;
+
+  private final IndexSession session;
+  private final EdgeColumns edges;
+  private final WorkBudget budget;
+  private final ListMerge merge;
+
+  /** The ids of the {@code neighbors} of the step that was last passed to {@link #prepareStep}. */
+  private final LongTable allowedNeighbors = new LongTable();
+
+  /** Runs the steps of {@code neighbor_edges} and {@code min_share}. */
+  private @Nullable StepScanner nestedScanner;
+
+  private double shareThreshold;
+  private long examinedCount;
+
+  StepScanner(IndexSession session, IndexReader reader, EdgeColumns edges, WorkBudget budget) {
+    this.session = session;
+    this.edges = edges;
+    this.budget = budget;
+    this.merge = new ListMerge(reader);
+  }
+
+  /** Precedes the calls of {@link #selectEdges} with {@code step}. */
+  void prepareStep(IndexStep step) {
+    if (step.neighborIds != null) {
+      allowedNeighbors.clear();
+      for (Slice id : step.neighborIds) {
+        allowedNeighbors.intern(session.getVertices().resolveVertex(id));
+      }
+    }
+  }
+
+  /**
+   * Returns a status of {@link EdgeListReader}.
+   *
+   * @param minRank the lowest rank of {@link TimeOrders} that matches
+   */
+  byte selectEdges(
+      IndexStep step, int vertex, TimeWindow window, long minRank, boolean checksExistence) {
+    budget.addCost((long) WorkBudget.LOOKUP_COST * step.lists.length);
+    session.getVertices().requireCoverage(vertex);
+    if (step.share != null) {
+      shareThreshold = computeThreshold(step.share, vertex);
+    }
+    long fromMs = TimeOrders.narrowFromMs(step.fallsInTime, window.fromMs(), minRank);
+    long toMs = TimeOrders.narrowToMs(step.fallsInTime, window.toMs(), minRank);
+    long degree = merge.open(vertex, step.lists, fromMs, toMs);
+    if (degree == 0) {
+      return checksExistence && !session.getRows().findRow(vertex, null)
+          ? EdgeListReader.MISSING
+          : EdgeListReader.COMPLETE;
+    }
+    boolean countsWindow = degree > step.maxDegree;
+    if (countsWindow) {
+      if (exceedsMaxDegree(step, vertex, window)) {
+        return EdgeListReader.SKIPPED;
+      }
+      merge.open(vertex, step.lists, fromMs, toMs);
+    }
+    examinedCount = 0;
+    // The match after the limit tells whether the result is truncated.
+    int maxCount = (int) Math.min(step.limit, Integer.MAX_VALUE - 1) + 1;
+    int matchCount =
+        step.readsNeighbors()
+            ? appendMatches(step, vertex, maxCount)
+            : appendCandidates(step, vertex, maxCount);
+    int droppedCount = matchCount == maxCount ? 1 : 0;
+    edges.truncate(edges.size() - droppedCount);
+    budget.addExaminedEdges(countsWindow ? 0 : examinedCount - droppedCount);
+    return droppedCount > 0 ? EdgeListReader.LIMITED : EdgeListReader.COMPLETE;
+  }
+
+  /** A shard has to read a window's edges to count them, so they count as examined. */
+  private boolean exceedsMaxDegree(IndexStep step, int vertex, TimeWindow window) {
+    if (window.equals(TimeWindow.UNBOUNDED)) {
+      return true;
+    }
+    merge.open(vertex, step.lists, window.fromMs(), window.toMs());
+    long count = merge.countEdges();
+    budget.addExaminedEdges(Math.min(count, step.maxDegree));
+    return count > step.maxDegree;
+  }
+
+  /** Appends up to {@code maxCount} matches, and returns their number. */
+  private int appendMatches(IndexStep step, int vertex, int maxCount) {
+    int firstEdge = edges.size();
+    int endEdge = firstEdge;
+    boolean hasMore = true;
+    while (hasMore && endEdge - firstEdge < maxCount) {
+      int missingCount = maxCount - (endEdge - firstEdge);
+      int candidateCount = (int) Math.min(2L * missingCount, MAX_CANDIDATE_COUNT);
+      hasMore = appendCandidates(step, vertex, candidateCount) == candidateCount;
+      edges.prefetchNeighborRows(endEdge);
+      for (int edge = endEdge; edge < edges.size() && endEdge - firstEdge < maxCount; edge++) {
+        if (acceptsNeighbor(step, edges.getNeighbor(edge))) {
+          edges.copyEdge(edge, endEdge++);
+        }
+      }
+      edges.truncate(endEdge);
+    }
+    return endEdge - firstEdge;
+  }
+
+  /**
+   * Appends up to {@code maxCount} edges that pass the conditions on the edge itself, and returns
+   * their number.
+   */
+  private int appendCandidates(IndexStep step, int vertex, int maxCount) {
+    long maxReadCount = budget.getRemainingCost() / step.edgeCost;
+    int readCount = 0;
+    int count = 0;
+    while (count < maxCount && readCount <= maxReadCount) {
+      int listIndex = merge.nextList();
+      if (listIndex == ListMerge.END) {
+        break;
+      }
+      readCount++;
+      IndexStep.EdgeList list = step.lists[listIndex];
+      IndexedEdgeCursor cursor = merge.getCursor(listIndex);
+      if (passesEdgeFilter(step.edgeFilter, list.filterProperty(), cursor)
+          && (!step.hasOtherEdgeConditions || passesOtherConditions(step, list, vertex, cursor))) {
+        edges.addEdge(vertex, list.number(), cursor);
+        count++;
+      }
+    }
+    budget.addCost((long) readCount * step.edgeCost);
+    examinedCount += readCount;
+    return count;
+  }
+
+  private boolean passesEdgeFilter(
+      @Nullable PropertyFilter filter, int propertyIndex, IndexedEdgeCursor cursor) {
+    if (filter == null) {
+      return true;
+    }
+    if (propertyIndex >= 0 && cursor.hasInteger(propertyIndex)) {
+      return filter.matchesInteger(cursor.getInteger(propertyIndex));
+    }
+    budget.addCost(cursor.getSearchCost());
+    return filter.matches(cursor);
+  }
+
+  private boolean passesOtherConditions(
+      IndexStep step, IndexStep.EdgeList list, int vertex, IndexedEdgeCursor cursor) {
+    int neighbor = cursor.neighbor();
+    return !(list.excludesSelfLoops() && neighbor == vertex)
+        && (step.neighborIds == null || allowedNeighbors.contains(neighbor))
+        && (step.share == null || step.share.definition().acceptsEdge(cursor, shareThreshold))
+        && (step.neighborLabels.isEmpty() || hasLabel(neighbor, step.neighborLabels));
+  }
+
+  private boolean hasLabel(int vertex, Set<Slice> labels) {
+    budget.addCost(WorkBudget.LOOKUP_COST);
+    return labels.contains(session.getVertices().getLabel(vertex));
+  }
+
+  private boolean acceptsNeighbor(IndexStep step, int neighbor) {
+    if (step.vertexFilter != null
+        && !session.getRows().acceptsVertex(neighbor, step.vertexFilter)) {
+      return false;
+    }
+    for (int index = 0; index < step.countConditions.size(); index++) {
+      IndexStep.CountCondition condition = step.countConditions.get(index);
+      int firstEdge = edges.size();
+      runNestedStep(condition.step(), neighbor);
+      int count = edges.size() - firstEdge;
+      edges.truncate(firstEdge);
+      if (!condition.range().contains(count)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private double computeThreshold(IndexStep.ShareCondition share, int vertex) {
+    int firstEdge = edges.size();
+    if (runNestedStep(share.totalStep(), vertex) != EdgeListReader.COMPLETE) {
+      session.markTruncated();
+    }
+    share.total().clear();
+    for (int edge = firstEdge; edge < edges.size(); edge++) {
+      share.total().addEdge(0, edges.getDetails(edge));
+    }
+    edges.truncate(firstEdge);
+    return share.definition().getThreshold(share.total());
+  }
+
+  @CanIgnoreReturnValue
+  private byte runNestedStep(IndexStep step, int vertex) {
+    if (nestedScanner == null) {
+      nestedScanner = new StepScanner(session, session.getReader(), edges, budget);
+    }
+    nestedScanner.prepareStep(step);
+    return nestedScanner.selectEdges(step, vertex, step.getWindow(), TimeOrders.UNBOUNDED, false);
+  }
+}

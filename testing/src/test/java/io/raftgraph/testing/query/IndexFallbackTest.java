@@ -1,0 +1,193 @@
+package io.raftgraph.testing.query;
+
+import static io.raftgraph.testing.query.TestRequests.createAccount;
+import static io.raftgraph.testing.query.TestRequests.parseJson;
+import static io.raftgraph.testing.query.TestRequests.parseTraversal;
+import static io.raftgraph.testing.simulation.IndexedCluster.INDEX_NODE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.raftgraph.client.Elements;
+import io.raftgraph.client.Mutations;
+import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.ShardRouting;
+import io.raftgraph.protocol.v1.FindPathsRequest;
+import io.raftgraph.protocol.v1.FindPathsResponse;
+import io.raftgraph.protocol.v1.Mutation;
+import io.raftgraph.protocol.v1.PutEdge;
+import io.raftgraph.protocol.v1.QueryProfile;
+import io.raftgraph.protocol.v1.ShardRead;
+import io.raftgraph.protocol.v1.TraverseResponse;
+import io.raftgraph.protocol.v1.Vertex;
+import io.raftgraph.protocol.v1.WriteRequest;
+import io.raftgraph.protocol.v1.WriteResponse;
+import io.raftgraph.testing.simulation.BlockingCluster;
+import io.raftgraph.testing.simulation.IndexedCluster;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Checks which reads the traversal index answers, and what becomes of the others. */
+final class IndexFallbackTest {
+  private static final String TRANSFER = "{'labels': ['transfer']}";
+  private static final String TWO_HOPS = "'steps': [" + TRANSFER + ", " + TRANSFER + "]";
+
+  @AutoClose private final IndexedCluster indexed = new IndexedCluster(Map.of());
+  private final BlockingCluster cluster = indexed.cluster;
+
+  @BeforeEach
+  void createGraph() {
+    cluster.write(
+        List.of(
+            createTransfer(0, 1),
+            createTransfer(1, 2),
+            Mutations.putVertex(createAccount(2), Map.of("amount", 7L, "name", "Ada"))));
+    indexed.applySchema(IndexSchemas.PARTIAL);
+    indexed.awaitReady();
+  }
+
+  @Test
+  void coveredTraversalSendsNoMessageToAShard() {
+    TraverseResponse response = traverse(INDEX_NODE, TWO_HOPS + ", 'profile': true");
+    assertThat(response.getAnsweredByIndex()).isTrue();
+    assertThat(listKeys(response)).containsExactly("2");
+    assertThat(response.getShardsList())
+        .map(ShardRead::getShard)
+        .containsOnly(getShard(0), getShard(1));
+    assertThat(listMessageCounts(response)).containsExactly(0L, 0L);
+    assertThat(indexed.getQueryCount("answers")).isEqualTo(1);
+  }
+
+  @Test
+  void shardsContinueAtTheFirstUncoveredStep() {
+    TraverseResponse response =
+        traverse(INDEX_NODE, "'steps': [" + TRANSFER + ", {}], 'profile': true");
+    assertThat(response.hasAnsweredByIndex()).isFalse();
+    assertThat(listKeys(response)).containsExactly("2");
+    assertThat(listMessageCounts(response)).containsExactly(0L, 1L);
+    assertThat(indexed.getQueryCount("partial.answers")).isEqualTo(1);
+  }
+
+  @Test
+  void propertyThatTheIndexLacksComesFromTheShards() {
+    TraverseResponse response = traverse(INDEX_NODE, TWO_HOPS + ", 'vertex_properties': ['name']");
+    assertThat(response.getVertices(0).getProperties().getProperties(0).getStringValue())
+        .isEqualTo("Ada");
+    assertThat(indexed.getQueryCount("partial.answers")).isEqualTo(1);
+  }
+
+  @Test
+  void readOfAHubGoesToTheShardsUnlessItHasALimit() {
+    for (int batch = 1; batch <= 20; batch++) {
+      cluster.write(
+          IntStream.range(500 * batch, 500 * (batch + 1))
+              .mapToObj(target -> createTransfer(0, target))
+              .toList());
+    }
+    String fields = "'result': 'AGGREGATES', 'aggregates': {'sum': ['amount']}, 'steps': [%s]";
+    TraverseResponse all = traverse(INDEX_NODE, fields.formatted(TRANSFER));
+    assertThat(all.getAggregates().getCountEdges()).isEqualTo(10_001);
+    assertThat(indexed.getQueryCount("fallbacks", "reason", "too_large")).isEqualTo(1);
+    TraverseResponse newest =
+        traverse(INDEX_NODE, fields.formatted("{'labels': ['transfer'], 'limit': 500}"));
+    assertThat(newest.getAnsweredByIndex()).isTrue();
+    assertThat(newest.getAggregates().getCountEdges()).isEqualTo(500);
+  }
+
+  @Test
+  void cycleSearchWithoutWholeEdgesUsesTheShardsOnlyIfItFindsACycle() {
+    FindPathsRequest search =
+        parseJson(
+                "{'start': @, 'step': " + TRANSFER + ", 'cycle': true, 'max_hops': 3}",
+                FindPathsRequest.newBuilder())
+            .build();
+    assertThat(cluster.call(INDEX_NODE, search, FindPathsResponse.parser()).getAnsweredByIndex())
+        .isTrue();
+    cluster.write(List.of(createTransfer(2, 0)));
+    FindPathsResponse response = cluster.call(INDEX_NODE, search, FindPathsResponse.parser());
+    assertThat(response.hasAnsweredByIndex()).isFalse();
+    assertThat(response.getPaths(0).getEdgesList())
+        .hasSize(3)
+        .allMatch(edge -> edge.getVersion() > 0);
+  }
+
+  @Test
+  void cachedPlanUsesTheWindowOfEachRequest() {
+    String fields = "'steps': [{'labels': ['transfer'], 'from_ms': %d}]";
+    assertThat(listKeys(traverse(INDEX_NODE, fields.formatted(1)))).containsExactly("1");
+    assertThat(listKeys(traverse(INDEX_NODE, fields.formatted(2)))).isEmpty();
+    assertThat(indexed.getQueryCount("answers")).isEqualTo(2);
+  }
+
+  @Test
+  void cachedPlanFollowsAChangeOfTheDeclaration() {
+    String fields = "'result': 'EDGES', 'steps': [" + TRANSFER + "]";
+    assertThat(traverse(INDEX_NODE, fields).getAnsweredByIndex()).isFalse();
+    indexed.applySchema(IndexSchemas.COMPLETE);
+    indexed.awaitReady();
+    assertThat(traverse(INDEX_NODE, fields).getAnsweredByIndex()).isTrue();
+  }
+
+  @Test
+  void isolatedIndexNodeDoesNotAnswerFromItsOldState() {
+    cluster.isolateNode(INDEX_NODE);
+    var _ =
+        cluster.call(
+            1,
+            WriteRequest.newBuilder().addMutations(createTransfer(1, 3)).build(),
+            WriteResponse.parser());
+    assertThatThrownBy(() -> traverse(INDEX_NODE, TWO_HOPS + ", 'timeout_ms': 300"))
+        .isInstanceOf(RaftGraphException.class);
+    assertThat(indexed.getQueryCount("fallbacks", "reason", "lagging")).isEqualTo(1);
+  }
+
+  @Test
+  void nodeWithoutAnIndexForwardsOnlyReadsOfSeveralVertices() {
+    cluster.runFor(Duration.ofMillis(200));
+    assertThat(traverse(1, TWO_HOPS).getAnsweredByIndex()).isTrue();
+    assertThat(traverse(1, "'steps': [" + TRANSFER + "]").getAnsweredByIndex()).isFalse();
+  }
+
+  @Test
+  void forwardedReadRunsOnTheShardsIfTheIndexNodeIsSilent() {
+    cluster.runFor(Duration.ofMillis(200));
+    assertThat(traverse(1, TWO_HOPS).getAnsweredByIndex()).isTrue();
+    cluster.pauseNode(INDEX_NODE, Duration.ofSeconds(5));
+    TraverseResponse response = traverse(1, TWO_HOPS + ", 'timeout_ms': 100");
+    assertThat(response.getAnsweredByIndex()).isFalse();
+    assertThat(listKeys(response)).containsExactly("2");
+  }
+
+  private TraverseResponse traverse(int node, String fields) {
+    return cluster.call(node, parseTraversal(fields), TraverseResponse.parser());
+  }
+
+  private static Mutation createTransfer(int source, int target) {
+    PutEdge.Builder put =
+        PutEdge.newBuilder()
+            .setSource(createAccount(source))
+            .setLabel("transfer")
+            .setTarget(createAccount(target))
+            .setTimestampMs(target)
+            .addProperties(Elements.createProperty("amount", 1L));
+    return Mutation.newBuilder().setPutEdge(put).build();
+  }
+
+  private static int getShard(int account) {
+    return ShardRouting.getShard(createAccount(account), BlockingCluster.SHARD_COUNT);
+  }
+
+  private static List<String> listKeys(TraverseResponse response) {
+    return response.getVerticesList().stream().map(Vertex::getKey).toList();
+  }
+
+  private static List<Long> listMessageCounts(TraverseResponse response) {
+    return response.getProfile().getStepsList().stream()
+        .map(QueryProfile.StepProfile::getMessages)
+        .toList();
+  }
+}
