@@ -4,8 +4,8 @@ import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Platform;
 import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.engine.wire.MessageType;
+import io.raftgraph.engine.wire.proto.TimeReply;
 import io.raftgraph.protocol.v1.NodeInfo;
-import io.raftgraph.protocol.wire.WireReader;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -39,7 +39,9 @@ final class ClockSampler {
         .register(
             MessageType.TIME_REQUEST, (sender, _, _, body) -> sendReply(sender, body.readLong()));
     loop.getMessenger()
-        .register(MessageType.TIME_REPLY, (sender, _, _, body) -> handleReply(sender, body));
+        .register(
+            MessageType.TIME_REPLY,
+            (sender, _, _, body) -> handleReply(sender, body.readMessage(TimeReply.parser())));
     loop.getTopology()
         .addListener(
             new Topology.Listener() {
@@ -87,33 +89,36 @@ final class ClockSampler {
   private void sendReply(int nodeId, long requestTimeMs) {
     loop.getMessenger()
         .sendToLoop(nodeId, 0, MessageType.TIME_REPLY)
-        .writeLong(requestTimeMs)
-        .writeLong(loop.getNode().getPlatform().getWallTimeMs())
-        .writeBoolean(clock.isEstablished())
-        .writeLong(clock.getTimeMs())
-        .writeLong(clock.getExpiryTimeMs())
-        .writeLong(clock.getDeletionLimitMs())
-        .writeLong(clock.getRetryTimeMs())
-        .writeLong(clock.getUptime().getTimeMs());
+        .writeMessage(
+            TimeReply.newBuilder()
+                .setRequestTimeMs(requestTimeMs)
+                .setWallTimeMs(loop.getNode().getPlatform().getWallTimeMs())
+                .setEstablished(clock.isEstablished())
+                .setClusterTimeMs(clock.getTimeMs())
+                .setExpiryTimeMs(clock.getExpiryTimeMs())
+                .setDeletionLimitMs(clock.getDeletionLimitMs())
+                .setRetryTimeMs(clock.getRetryTimeMs())
+                .setUptimeMs(clock.getUptime().getTimeMs())
+                .build());
   }
 
-  private void handleReply(int nodeId, WireReader reply) {
+  private void handleReply(int nodeId, TimeReply reply) {
     long nowMs = clock.getMonotonicTimeMs();
     // Rounded up, so that no offset is too high.
     long receiptMs = nowMs + 1;
-    long roundTripMs = receiptMs + 1 - reply.readLong();
+    long roundTripMs = receiptMs + 1 - reply.getRequestTimeMs();
     if (roundTripMs >= 0 && roundTripMs <= ClusterClock.TOLERANCE_MS) {
       ClockSample sample =
           new ClockSample(
               receiptMs,
               roundTripMs,
-              reply.readLong() - receiptMs,
-              reply.readBoolean(),
-              reply.readLong() - receiptMs,
-              reply.readLong() - receiptMs,
-              ClusterClock.convertLimitToOffset(reply.readLong(), receiptMs));
-      clock.advanceRetryTime(reply.readLong() - MAX_ROUNDING_ERROR_MS);
-      clock.getUptime().advanceTo(reply.readLong() - MAX_ROUNDING_ERROR_MS);
+              reply.getWallTimeMs() - receiptMs,
+              reply.getEstablished(),
+              reply.getClusterTimeMs() - receiptMs,
+              reply.getExpiryTimeMs() - receiptMs,
+              ClusterClock.convertLimitToOffset(reply.getDeletionLimitMs(), receiptMs));
+      clock.advanceRetryTime(reply.getRetryTimeMs() - MAX_ROUNDING_ERROR_MS);
+      clock.getUptime().advanceTo(reply.getUptimeMs() - MAX_ROUNDING_ERROR_MS);
       clock.addSample(nodeId, sample);
     }
   }

@@ -1,5 +1,6 @@
 package io.raftgraph.engine.lifecycle;
 
+import com.google.protobuf.ByteString;
 import io.raftgraph.engine.runtime.Caller;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.RequestContext;
@@ -10,6 +11,8 @@ import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.shard.TaskGuard;
 import io.raftgraph.engine.shard.Waiter;
 import io.raftgraph.engine.wire.MessageType;
+import io.raftgraph.engine.wire.proto.CountExpiredReply;
+import io.raftgraph.engine.wire.proto.CountExpiredRequest;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.v1.EdgeTtl;
@@ -69,8 +72,17 @@ final class ExpiredEdgeCount {
   private void requestPage(int shard, byte[] afterId) {
     ShardCall call =
         ShardCall.of(
-            output -> output.writeMessage(ttl).writeLong(nowMs).writeBytes(afterId),
-            reply -> onPageCounted(shard, reply.readVarint(), reply.readBytes()),
+            output ->
+                output.writeMessage(
+                    CountExpiredRequest.newBuilder()
+                        .setTtl(ttl)
+                        .setClusterTimeMs(nowMs)
+                        .setAfterVertex(ByteString.copyFrom(afterId))
+                        .build()),
+            body -> {
+              CountExpiredReply reply = body.readMessage(CountExpiredReply.parser());
+              onPageCounted(shard, reply.getEdgeCount(), reply.getLastVertex().toByteArray());
+            },
             this::onShardFailed);
     loop.getCalls()
         .callLeader(
@@ -105,10 +117,11 @@ final class ExpiredEdgeCount {
     }
   }
 
-  private static void handlePageCall(Replica leader, Caller caller, WireReader request) {
-    List<EdgeTtl> ttls = List.of(request.readMessage(EdgeTtl.parser()));
-    Page page = new Page(leader, leader.getTerm(), caller, request.readLong());
-    Slice afterId = Slice.of(request.readBytes());
+  private static void handlePageCall(Replica leader, Caller caller, WireReader body) {
+    CountExpiredRequest request = body.readMessage(CountExpiredRequest.parser());
+    List<EdgeTtl> ttls = List.of(request.getTtl());
+    Page page = new Page(leader, leader.getTerm(), caller, request.getClusterTimeMs());
+    Slice afterId = Slice.of(request.getAfterVertex().toByteArray());
     Runnable startScan =
         () ->
             page.countSlices(
@@ -133,8 +146,14 @@ final class ExpiredEdgeCount {
       if (scan.isComplete() || sliceNumber == MAX_PAGE_SLICES) {
         caller
             .reply()
-            .writeVarint(count)
-            .writeBytes(scan.isComplete() ? new byte[0] : scan.getVertex().toByteArray());
+            .writeMessage(
+                CountExpiredReply.newBuilder()
+                    .setEdgeCount(count)
+                    .setLastVertex(
+                        scan.isComplete()
+                            ? ByteString.EMPTY
+                            : ByteString.copyFrom(scan.getVertex().toByteArray()))
+                    .build());
       } else {
         leader
             .getLoop()

@@ -7,9 +7,8 @@ import io.raftgraph.engine.shard.AppliedState;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.wire.MessageType;
+import io.raftgraph.engine.wire.proto.HistoryQuery;
 import io.raftgraph.protocol.v1.ShardPlacement;
-import io.raftgraph.protocol.wire.WireReader;
-import io.raftgraph.protocol.wire.WireWriter;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -25,17 +24,8 @@ final class HistoryCheck {
   private static final long CONFIRMATION_LIFETIME_NS = TimeUnit.SECONDS.toNanos(2);
 
   /** The body of both messages. {@code queryTimeNs} is the leader's monotonic time. */
-  private record Query(long placementVersion, long queryTimeNs) {
-    static Query decode(WireReader input) {
-      return new Query(input.readVarint(), input.readLong());
-    }
+  private final Map<Integer, HistoryQuery> confirmedQueriesByShard = new HashMap<>();
 
-    void encode(WireWriter output) {
-      output.writeVarint(placementVersion).writeLong(queryTimeNs);
-    }
-  }
-
-  private final Map<Integer, Query> confirmedQueriesByShard = new HashMap<>();
   private final EngineLoop loop;
 
   /** Creates a check that passes the shard of each confirmation to {@code onConfirmed}. */
@@ -50,14 +40,15 @@ final class HistoryCheck {
               && replica.isCurrent()
               && !replica.getRaft().isRepairing()
               && hasRetainedLog(replica)) {
-            Query.decode(body)
-                .encode(messenger.sendToShard(leaderId, shard, MessageType.HISTORY_CONFIRMATION));
+            messenger
+                .sendToShard(leaderId, shard, MessageType.HISTORY_CONFIRMATION)
+                .writeMessage(body.readMessage(HistoryQuery.parser()));
           }
         });
     messenger.register(
         MessageType.HISTORY_CONFIRMATION,
         (_, _, shard, body) -> {
-          confirmedQueriesByShard.put(shard, Query.decode(body));
+          confirmedQueriesByShard.put(shard, body.readMessage(HistoryQuery.parser()));
           onConfirmed.accept(shard);
         });
   }
@@ -80,17 +71,20 @@ final class HistoryCheck {
 
   /** Asks the joining node of {@code placement} for a confirmation. */
   void queryDestination(int shard, ShardPlacement placement) {
-    new Query(placement.getVersion(), loop.getNowNs())
-        .encode(
-            loop.getMessenger()
-                .sendToShard(placement.getJoiningNode(), shard, MessageType.HISTORY_QUERY));
+    loop.getMessenger()
+        .sendToShard(placement.getJoiningNode(), shard, MessageType.HISTORY_QUERY)
+        .writeMessage(
+            HistoryQuery.newBuilder()
+                .setPlacementVersion(placement.getVersion())
+                .setQueryTimeNs(loop.getNowNs())
+                .build());
   }
 
   /** Returns whether the joining node of {@code placement} has confirmed a recent query. */
   boolean isConfirmed(int shard, ShardPlacement placement) {
-    Query query = confirmedQueriesByShard.get(shard);
+    HistoryQuery query = confirmedQueriesByShard.get(shard);
     return query != null
-        && query.placementVersion() == placement.getVersion()
-        && Math.abs(loop.getNowNs() - query.queryTimeNs()) < CONFIRMATION_LIFETIME_NS;
+        && query.getPlacementVersion() == placement.getVersion()
+        && Math.abs(loop.getNowNs() - query.getQueryTimeNs()) < CONFIRMATION_LIFETIME_NS;
   }
 }

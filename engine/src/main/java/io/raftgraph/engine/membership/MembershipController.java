@@ -12,13 +12,14 @@ import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.shard.Waiter;
 import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.engine.wire.SystemKeys;
+import io.raftgraph.engine.wire.proto.ChangeMembershipRequest;
+import io.raftgraph.engine.wire.proto.MoveCompletion;
 import io.raftgraph.engine.wire.proto.RaiseLevelRequest;
 import io.raftgraph.graph.state.Evaluator;
 import io.raftgraph.graph.state.SystemValue;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.protocol.v1.ErrorCode;
-import io.raftgraph.protocol.v1.MembershipChange;
 import io.raftgraph.protocol.v1.ShardPlacement;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
@@ -54,20 +55,18 @@ final class MembershipController {
     loop.getMessenger()
         .register(
             MessageType.MOVE_COMPLETED,
-            (_, _, _, body) ->
-                completeMove(body.readVarint32(), body.readVarint(), body.readVarint32()));
+            (_, _, _, body) -> completeMove(body.readMessage(MoveCompletion.parser())));
     loop.scheduleRepeating(PLAN_INTERVAL_NS, () -> editIfLeading(this::planMoves));
   }
 
-  private void onChange(Replica replica, Caller caller, WireReader request) {
-    long expectedVersion = request.readVarint();
-    MembershipChange change = request.readMessage(MembershipChange.parser());
+  private void onChange(Replica replica, Caller caller, WireReader body) {
+    ChangeMembershipRequest request = body.readMessage(ChangeMembershipRequest.parser());
     replica.awaitWritable(
         Waiter.of(
             () -> {
               SystemValue lastChange =
                   replica.getEvaluator().getSystemValue(SystemKeys.LAST_MEMBERSHIP_CHANGE);
-              if (expectedVersion != (lastChange == null ? 0 : lastChange.version())) {
+              if (request.getExpectedVersion() != (lastChange == null ? 0 : lastChange.version())) {
                 // The caller retries at once, and reads the other change only after its commit.
                 replica.awaitCommit(
                     Waiter.of(
@@ -79,7 +78,9 @@ final class MembershipController {
               }
               try {
                 ClusterMap map =
-                    editMap(replica, editor -> MembershipChanges.applyChange(editor, change));
+                    editMap(
+                        replica,
+                        editor -> MembershipChanges.applyChange(editor, request.getChange()));
                 replica
                     .getEvaluator()
                     .setSystemValue(SystemKeys.LAST_MEMBERSHIP_CHANGE, new byte[0]);
@@ -110,11 +111,13 @@ final class MembershipController {
             caller::redirect));
   }
 
-  private void completeMove(int shard, long placementVersion, int removedNode) {
+  private void completeMove(MoveCompletion completion) {
+    int shard = completion.getShard();
+    int removedNode = completion.getRemovedNode();
     editIfLeading(
         map -> {
           ShardPlacement placement = map.getPlacements().get(shard);
-          if (placement.getVersion() != placementVersion) {
+          if (placement.getVersion() != completion.getPlacementVersion()) {
             return;
           }
           if (removedNode == Topology.NO_NODE) {

@@ -11,6 +11,7 @@ import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.shard.SystemValueCalls;
 import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.engine.wire.SystemKeys;
+import io.raftgraph.engine.wire.proto.ChangeMembershipRequest;
 import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.MembershipChange;
@@ -71,7 +72,12 @@ public final class MembershipService {
       long deadlineNs) {
     ShardCall call =
         ShardCall.of(
-            request -> request.writeVarint(expectedVersion).writeMessage(change),
+            request ->
+                request.writeMessage(
+                    ChangeMembershipRequest.newBuilder()
+                        .setExpectedVersion(expectedVersion)
+                        .setChange(change)
+                        .build()),
             reply -> {
               context.respond(reply.readMessage(ClusterMap.parser()));
               if (change.hasPreferLeader()) {

@@ -8,6 +8,7 @@ import io.raftgraph.engine.shard.ReplicaListener;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.engine.wire.SystemKeys;
+import io.raftgraph.engine.wire.proto.MoveCompletion;
 import io.raftgraph.graph.state.SystemValue;
 import io.raftgraph.protocol.v1.ShardPlacement;
 import io.raftgraph.protocol.wire.WireReader;
@@ -76,11 +77,7 @@ final class MoveExecutor implements ReplicaListener {
           .getEvaluator()
           .setSystemValue(
               SystemKeys.PLACEMENT,
-              new WireWriter()
-                  .writeVarint(placement.getVersion())
-                  .writeVarint(placement.getJoiningNode())
-                  .writeVarint(findSourceNode(placement, storedPlacement))
-                  .toByteArray());
+              encodePlacement(placement, findSourceNode(placement, storedPlacement)));
     }
     if (hasDrainingLearner(replica, placement)) {
       reportMove(replica, placement, Topology.NO_NODE);
@@ -145,9 +142,12 @@ final class MoveExecutor implements ReplicaListener {
     for (int nodeId : loop.getTopology().getReplicaNodes(metadataShard)) {
       loop.getMessenger()
           .sendToShard(nodeId, metadataShard, MessageType.MOVE_COMPLETED)
-          .writeVarint(leader.getShard())
-          .writeVarint(placement.getVersion())
-          .writeVarint(removedNode);
+          .writeMessage(
+              MoveCompletion.newBuilder()
+                  .setShard(leader.getShard())
+                  .setPlacementVersion(placement.getVersion())
+                  .setRemovedNode(removedNode)
+                  .build());
     }
   }
 
@@ -242,6 +242,14 @@ final class MoveExecutor implements ReplicaListener {
     return input.hasRemaining() && input.readVarint32() == placement.getJoiningNode()
         ? input.readVarint32()
         : Topology.NO_NODE;
+  }
+
+  static byte[] encodePlacement(ShardPlacement placement, int sourceNode) {
+    return new WireWriter()
+        .writeVarint(placement.getVersion())
+        .writeVarint(placement.getJoiningNode())
+        .writeVarint(sourceNode)
+        .toByteArray();
   }
 
   private static long readVersion(@Nullable SystemValue value) {

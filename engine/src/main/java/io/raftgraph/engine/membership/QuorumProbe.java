@@ -1,5 +1,6 @@
 package io.raftgraph.engine.membership;
 
+import com.google.protobuf.ByteString;
 import io.raftgraph.engine.retention.ClusterCapacity;
 import io.raftgraph.engine.runtime.Caller;
 import io.raftgraph.engine.runtime.EngineLoop;
@@ -11,8 +12,9 @@ import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.shard.Waiter;
 import io.raftgraph.engine.wire.MessageType;
+import io.raftgraph.engine.wire.proto.BarrierEntry;
+import io.raftgraph.engine.wire.proto.VoterRoutes;
 import io.raftgraph.protocol.wire.WireReader;
-import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.raft.Configuration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -55,19 +57,19 @@ final class QuorumProbe {
     replicas.registerCallHandler(
         MessageType.CHECK_VOTER,
         (replica, caller, request) -> {
-          long term = request.readVarint();
+          BarrierEntry barrier = request.readMessage(BarrierEntry.parser());
           replica.awaitApplied(
-              request.readVarint(),
+              barrier.getIndex(),
               replica.getLoop().getNowNs() + CALL_TIMEOUT_NS,
               Waiter.of(
                   () -> {
                     if (replica.isCurrent()
                         && !replica.getLoop().getNode().isStopping()
-                        && replica.getAppliedState().getTerm() >= term
+                        && replica.getAppliedState().getTerm() >= barrier.getTerm()
                         && !replica.getRaft().isRepairing()
                         && HistoryCheck.hasRetainedLog(replica)
                         && !capacity.isDiskExhausted(replica.getLoop().getNodeId())) {
-                      writeRoutes(replica, caller.reply());
+                      caller.reply().writeMessage(describeRoutes(replica));
                     } else {
                       caller.redirect();
                     }
@@ -82,7 +84,10 @@ final class QuorumProbe {
             shard,
             MessageType.COMMIT_BARRIER,
             loop.getNowNs() + CALL_TIMEOUT_NS,
-            ShardCall.of(_ -> {}, this::checkVoters, _ -> onResult.accept(false)));
+            ShardCall.of(
+                _ -> {},
+                reply -> checkVoters(reply.readMessage(BarrierEntry.parser())),
+                _ -> onResult.accept(false)));
   }
 
   private static void commitBarrier(Replica leader, Caller caller) {
@@ -94,24 +99,28 @@ final class QuorumProbe {
         () ->
             caller
                 .reply()
-                .writeVarint(leader.getTerm())
-                .writeVarint(index)
-                .writeBytes(leader.getRaft().configuration().encode()));
+                .writeMessage(
+                    BarrierEntry.newBuilder()
+                        .setTerm(leader.getTerm())
+                        .setIndex(index)
+                        .setConfiguration(
+                            ByteString.copyFrom(leader.getRaft().configuration().encode()))
+                        .build()));
   }
 
-  private static void writeRoutes(Replica replica, WireWriter reply) {
+  private static VoterRoutes describeRoutes(Replica replica) {
+    VoterRoutes.Builder routes = VoterRoutes.newBuilder();
     Node node = replica.getLoop().getNode();
     for (int nodeId : replica.getRaft().configuration().voters()) {
       if (node.getPeerHealth().getState(nodeId) != PeerHealth.State.DOWN) {
-        reply.writeVarint(nodeId).writeVarint(node.getRoutes().getRelay(nodeId));
+        routes.putRelaysByVoter(nodeId, node.getRoutes().getRelay(nodeId));
       }
     }
+    return routes.build();
   }
 
-  private void checkVoters(WireReader barrier) {
-    long term = barrier.readVarint();
-    long index = barrier.readVarint();
-    Configuration configuration = Configuration.decode(barrier.readBytes());
+  private void checkVoters(BarrierEntry barrier) {
+    Configuration configuration = Configuration.decode(barrier.getConfiguration().toByteArray());
     quorumSize = configuration.quorumSize();
     List<Integer> voters =
         configuration.voters().stream().filter(nodeId -> !stoppedNodes.contains(nodeId)).toList();
@@ -129,7 +138,7 @@ final class QuorumProbe {
               MessageType.CHECK_VOTER,
               loop.getNowNs() + CALL_TIMEOUT_NS,
               ShardCall.of(
-                  request -> request.writeVarint(term).writeVarint(index),
+                  request -> request.writeMessage(barrier),
                   reply -> {
                     peersByVoter.put(nodeId, readPeers(reply));
                     finishCall();
@@ -140,12 +149,15 @@ final class QuorumProbe {
 
   private Set<Integer> readPeers(WireReader reply) {
     Set<Integer> peers = new HashSet<>();
-    while (reply.hasRemaining()) {
-      int nodeId = reply.readVarint32();
-      if (!stoppedNodes.contains(reply.readVarint32())) {
-        peers.add(nodeId);
-      }
-    }
+    reply
+        .readMessage(VoterRoutes.parser())
+        .getRelaysByVoterMap()
+        .forEach(
+            (nodeId, relayId) -> {
+              if (!stoppedNodes.contains(relayId)) {
+                peers.add(nodeId);
+              }
+            });
     return peers;
   }
 

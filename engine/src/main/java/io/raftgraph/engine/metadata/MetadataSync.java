@@ -2,6 +2,7 @@ package io.raftgraph.engine.metadata;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import io.raftgraph.engine.runtime.Caller;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Platform;
@@ -9,18 +10,17 @@ import io.raftgraph.engine.runtime.RecoveryPlans;
 import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
-import io.raftgraph.engine.shard.SystemValueCalls;
 import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.engine.wire.SystemKeys;
+import io.raftgraph.engine.wire.proto.FetchMetadataReply;
+import io.raftgraph.engine.wire.proto.FetchMetadataRequest;
 import io.raftgraph.graph.state.SystemValue;
 import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.protocol.v1.NodeInfo;
 import io.raftgraph.protocol.v1.RecoveryPlan;
 import io.raftgraph.protocol.v1.ShardPlacement;
 import io.raftgraph.protocol.wire.WireReader;
-import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.raft.HistoryEpochs;
-import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -190,46 +190,52 @@ final class MetadataSync {
             MessageType.FETCH_METADATA,
             loop.getNowNs() + FETCH_TIMEOUT_NS,
             ShardCall.of(
-                request -> request.writeLong(image.version()).writeLong(lastValueVersion),
-                this::onFetched,
+                output ->
+                    output.writeMessage(
+                        FetchMetadataRequest.newBuilder()
+                            .setImageVersion(image.version())
+                            .setLastValueVersion(lastValueVersion)
+                            .build()),
+                reply -> onFetched(reply.readMessage(FetchMetadataReply.parser())),
                 _ -> isUpdating = false));
   }
 
-  /**
-   * Answers with the values that the caller lacks, followed by the keys of its values that still
-   * hold.
-   */
-  private void onFetch(Caller caller, WireReader request) {
+  private void onFetch(Caller caller, WireReader body) {
+    FetchMetadataRequest request = body.readMessage(FetchMetadataRequest.parser());
     Replica replica = findNewerReplica();
     long version = getOfferedVersion();
     Map<String, SystemValue> values =
         replica == null ? image.values() : replica.getState().listSystemValues("");
-    boolean isSameEpoch = request.readLong() >>> EPOCH_SHIFT == version >>> EPOCH_SHIFT;
-    long knownValueVersion = isSameEpoch ? request.readLong() : 0;
-    Map<String, SystemValue> changedValues = new TreeMap<>();
-    List<String> unchangedKeys = new ArrayList<>();
+    boolean isSameEpoch = request.getImageVersion() >>> EPOCH_SHIFT == version >>> EPOCH_SHIFT;
+    long knownValueVersion = isSameEpoch ? request.getLastValueVersion() : 0;
+    FetchMetadataReply.Builder reply = FetchMetadataReply.newBuilder().setImageVersion(version);
     values.forEach(
         (key, value) -> {
           if (value.version() > knownValueVersion) {
-            changedValues.put(key, value);
+            reply
+                .addChangedValuesBuilder()
+                .setKey(key)
+                .setVersion(value.version())
+                .setContent(ByteString.copyFrom(value.bytes()));
           } else {
-            unchangedKeys.add(key);
+            reply.addUnchangedKeys(key);
           }
         });
-    WireWriter reply = caller.reply().writeLong(version);
-    SystemValueCalls.writeValues(changedValues, reply);
-    unchangedKeys.forEach(reply::writeString);
+    caller.reply().writeMessage(reply.build());
   }
 
-  private void onFetched(WireReader reply) {
-    long version = reply.readLong();
+  private void onFetched(FetchMetadataReply reply) {
+    long version = reply.getImageVersion();
     if (version <= image.version()) {
       isUpdating = false;
       return;
     }
-    NavigableMap<String, SystemValue> values = SystemValueCalls.readValues(reply);
-    while (reply.hasRemaining()) {
-      String key = reply.readString();
+    NavigableMap<String, SystemValue> values = new TreeMap<>();
+    for (FetchMetadataReply.Value value : reply.getChangedValuesList()) {
+      values.put(
+          value.getKey(), new SystemValue(value.getContent().toByteArray(), value.getVersion()));
+    }
+    for (String key : reply.getUnchangedKeysList()) {
       values.put(key, requireNonNull(image.values().get(key)));
     }
     ClusterMap map =

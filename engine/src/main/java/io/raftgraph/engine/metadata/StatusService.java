@@ -12,6 +12,7 @@ import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.engine.shard.NodeReplicas;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.wire.MessageType;
+import io.raftgraph.engine.wire.proto.NodeStatusReply;
 import io.raftgraph.protocol.v1.NodeInfo;
 import io.raftgraph.protocol.v1.NodeStatus;
 import io.raftgraph.protocol.v1.ReplicaStatus;
@@ -93,12 +94,10 @@ public final class StatusService {
               loop.getNowNs() + NODE_TIMEOUT_NS,
               ShardCall.of(
                   _ -> {},
-                  reply -> {
-                    NodeStatus status = reply.readMessage(NodeStatus.parser());
-                    while (reply.hasRemaining()) {
-                      replicas.add(reply.readMessage(ReplicaStatus.parser()));
-                    }
-                    onAnswer.accept(status);
+                  body -> {
+                    NodeStatusReply reply = body.readMessage(NodeStatusReply.parser());
+                    replicas.addAll(reply.getReplicasList());
+                    onAnswer.accept(reply.getNode());
                   },
                   _ -> onAnswer.accept(NodeStatus.getDefaultInstance())));
     }
@@ -176,7 +175,14 @@ public final class StatusService {
     List<EngineLoop> loops = loop.getNode().getLoops();
     if (loopIndex == loops.size()) {
       loop.execute(
-          () -> statuses.forEach(caller.reply().writeMessage(describeNode())::writeMessage));
+          () ->
+              caller
+                  .reply()
+                  .writeMessage(
+                      NodeStatusReply.newBuilder()
+                          .setNode(describeNode())
+                          .addAllReplicas(statuses)
+                          .build()));
       return;
     }
     EngineLoop visited = loops.get(loopIndex);

@@ -1,5 +1,7 @@
 package io.raftgraph.engine.rebuild;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
 import io.raftgraph.engine.runtime.Caller;
 import io.raftgraph.engine.shard.BookmarkPositions;
 import io.raftgraph.engine.shard.Replica;
@@ -7,6 +9,10 @@ import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.shard.TaskGuard;
 import io.raftgraph.engine.shard.Waiter;
 import io.raftgraph.engine.wire.MessageType;
+import io.raftgraph.engine.wire.proto.HalfPage;
+import io.raftgraph.engine.wire.proto.LinkReply;
+import io.raftgraph.engine.wire.proto.OutboxPage;
+import io.raftgraph.engine.wire.proto.RebuildRead;
 import io.raftgraph.graph.state.EdgeImage;
 import io.raftgraph.graph.state.MirrorLink;
 import io.raftgraph.graph.state.RebuildEvaluator;
@@ -33,7 +39,7 @@ final class HalfSource {
 
   @FunctionalInterface
   private interface Handler {
-    void writeReply(Replica replica, int callerShard, WireReader request, WireWriter reply);
+    MessageLite createReply(Replica replica, RebuildRead request);
   }
 
   private HalfSource() {}
@@ -56,18 +62,17 @@ final class HalfSource {
   }
 
   private static void onCall(
-      Handler handler, boolean isCopying, Replica replica, Caller caller, WireReader request) {
-    int callerShard = request.readVarint32();
-    long sentVersion = request.readVarint();
-    WireReader body = new WireReader(request.readRaw(request.remaining()));
+      Handler handler, boolean isCopying, Replica replica, Caller caller, WireReader body) {
+    RebuildRead request = body.readMessage(RebuildRead.parser());
+    int callerShard = request.getCallerShard();
+    long sentVersion = request.getSentVersion();
     Runnable answer =
         () ->
             new TaskGuard(replica, "a read for a rebuild")
                 .runStep(
                     () -> {
-                      WireWriter reply = new WireWriter();
-                      handler.writeReply(replica, callerShard, body, reply);
-                      caller.reply().writeRaw(reply.array(), 0, reply.size());
+                      MessageLite reply = handler.createReply(replica, request);
+                      caller.reply().writeMessage(reply);
                     },
                     caller);
     if (isCopying) {
@@ -97,50 +102,66 @@ final class HalfSource {
             caller::redirect));
   }
 
-  private static void readLink(
-      Replica replica, int callerShard, WireReader request, WireWriter reply) {
+  private static LinkReply readLink(Replica replica, RebuildRead request) {
     RebuildRecord record = RebuildRecord.read(replica.getState());
-    reply.writeVarint(record == null ? 0 : record.epoch());
-    if (record != null) {
-      record.links().get(callerShard).encode(reply);
+    if (record == null) {
+      return LinkReply.getDefaultInstance();
     }
+    RebuildRecord.LinkVersions link = record.links().get(request.getCallerShard());
+    return LinkReply.newBuilder()
+        .setRebuildEpoch(record.epoch())
+        .setSentVersion(link.sent())
+        .setReceivedVersion(link.received())
+        .build();
   }
 
-  private static void scanHalves(
-      Replica replica, int callerShard, WireReader request, WireWriter reply) {
-    boolean readsOutHalves = request.readBoolean();
-    boolean readsInHalves = request.readBoolean();
+  private static HalfPage scanHalves(Replica replica, RebuildRead request) {
     ShardState state = replica.getState();
     WireWriter halves = new WireWriter();
     byte[] nextPosition =
         RowPages.readPage(
             state,
-            request.readBytes(),
+            request.getPosition().toByteArray(),
             row ->
                 !row.isVertex()
-                    && (row.direction() == EdgeDirection.OUT ? readsOutHalves : readsInHalves)
-                    && state.getShardOf(row.neighbor()) == callerShard,
+                    && (row.direction() == EdgeDirection.OUT
+                        ? request.getOutHalves()
+                        : request.getInHalves())
+                    && state.getShardOf(row.neighbor()) == request.getCallerShard(),
             row -> EdgeImage.copyOf(row).encode(halves));
-    reply.writeBytes(nextPosition).writeRaw(halves.array(), 0, halves.size());
+    return HalfPage.newBuilder()
+        .setHalves(toByteString(halves))
+        .setNextPosition(ByteString.copyFrom(nextPosition))
+        .build();
   }
 
-  private static void findOrphans(
-      Replica replica, int callerShard, WireReader request, WireWriter reply) {
+  private static HalfPage findOrphans(Replica replica, RebuildRead request) {
+    WireWriter orphans = new WireWriter();
     EdgeCursor cursor = new EdgeCursor();
-    for (EdgeImage half : EdgeImage.decodeAll(request)) {
+    for (EdgeImage half : EdgeImage.decodeAll(new WireReader(request.getHalves().toByteArray()))) {
       if (!half.toOtherHalf().findIn(replica.getState().getGraph(), cursor)) {
-        half.encode(reply);
+        half.encode(orphans);
       }
     }
+    return HalfPage.newBuilder().setHalves(toByteString(orphans)).build();
   }
 
-  private static void readOutbox(
-      Replica replica, int callerShard, WireReader request, WireWriter reply) {
-    MirrorLink link = replica.getState().getLink(callerShard);
-    reply.writeVarint(link.getTrimmedVersion()).writeVarint(link.getTailVersion());
-    reply.writeVarint(replica.isLeader() ? BookmarkPositions.getAppliedPosition(replica) : 0);
+  private static OutboxPage readOutbox(Replica replica, RebuildRead request) {
+    MirrorLink link = replica.getState().getLink(request.getCallerShard());
+    WireWriter mirrors = new WireWriter();
     MirrorLink.OutboxPosition start =
-        link.advancePosition(link.getHead(), request.readVarint(), Long.MAX_VALUE);
-    link.sendMirrors(start, link.advancePosition(start, Long.MAX_VALUE, OUTBOX_PAGE_BYTES), reply);
+        link.advancePosition(link.getHead(), request.getAfterVersion(), Long.MAX_VALUE);
+    link.sendMirrors(
+        start, link.advancePosition(start, Long.MAX_VALUE, OUTBOX_PAGE_BYTES), mirrors);
+    return OutboxPage.newBuilder()
+        .setTrimmedVersion(link.getTrimmedVersion())
+        .setTailVersion(link.getTailVersion())
+        .setBookmarkPosition(replica.isLeader() ? BookmarkPositions.getAppliedPosition(replica) : 0)
+        .setMirrors(toByteString(mirrors))
+        .build();
+  }
+
+  static ByteString toByteString(WireWriter output) {
+    return ByteString.copyFrom(output.array(), 0, output.size());
   }
 }

@@ -1,11 +1,17 @@
 package io.raftgraph.engine.rebuild;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Parser;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.engine.shard.RebuildLog;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.wire.MessageType;
+import io.raftgraph.engine.wire.proto.HalfPage;
+import io.raftgraph.engine.wire.proto.LinkReply;
+import io.raftgraph.engine.wire.proto.OutboxPage;
+import io.raftgraph.engine.wire.proto.RebuildRead;
 import io.raftgraph.graph.state.EdgeImage;
 import io.raftgraph.graph.state.RebuildEvaluator;
 import io.raftgraph.graph.store.EdgeDirection;
@@ -64,18 +70,19 @@ final class LinkCopy {
   void chooseWinners(RebuildRecord.LinkVersions own, Runnable onChosen) {
     callPeer(
         MessageType.READ_LINK,
-        _ -> {},
+        RebuildRead.newBuilder(),
+        LinkReply.parser(),
         reply -> {
           if (peerSurvivor == Topology.NO_NODE) {
             onChosen.run();
-          } else if (reply.readVarint32() != log.getEpoch()) {
+          } else if (reply.getRebuildEpoch() != log.getEpoch()) {
             scheduleRetry(() -> chooseWinners(own, onChosen));
           } else {
-            RebuildRecord.LinkVersions peer = RebuildRecord.LinkVersions.decode(reply);
-            if (own.sent() > peer.received()) {
+
+            if (own.sent() > reply.getReceivedVersion()) {
               copiedDirections.remove(EdgeDirection.OUT);
             }
-            if (own.received() >= peer.sent()) {
+            if (own.received() >= reply.getSentVersion()) {
               copiedDirections.remove(EdgeDirection.IN);
             }
             onChosen.run();
@@ -85,11 +92,14 @@ final class LinkCopy {
 
   /** Deletes those {@code halves} whose other half the peer lacks. */
   void deleteOrphans(List<EdgeImage> halves, Runnable onDeleted) {
+    WireWriter encoded = new WireWriter();
+    halves.forEach(half -> half.toDeleted().encode(encoded));
     callPeer(
         MessageType.FIND_ORPHANS,
-        request -> halves.forEach(half -> half.toDeleted().encode(request)),
+        RebuildRead.newBuilder().setHalves(HalfSource.toByteString(encoded)),
+        HalfPage.parser(),
         reply -> {
-          EdgeImage.decodeAll(reply).forEach(this::restoreHalf);
+          decodeHalves(reply).forEach(this::restoreHalf);
           log.continueWith(onDeleted);
         });
   }
@@ -107,14 +117,14 @@ final class LinkCopy {
   private void copyPage(byte[] position, Runnable onLastPage) {
     callPeer(
         MessageType.SCAN_HALVES,
-        request ->
-            request
-                .writeBoolean(isCopied(EdgeDirection.IN))
-                .writeBoolean(isCopied(EdgeDirection.OUT))
-                .writeBytes(position),
+        RebuildRead.newBuilder()
+            .setOutHalves(isCopied(EdgeDirection.IN))
+            .setInHalves(isCopied(EdgeDirection.OUT))
+            .setPosition(ByteString.copyFrom(position)),
+        HalfPage.parser(),
         reply -> {
-          byte[] nextPosition = reply.readBytes();
-          EdgeImage.decodeAll(reply).forEach(half -> restoreHalf(half.toOtherHalf()));
+          byte[] nextPosition = reply.getNextPosition().toByteArray();
+          decodeHalves(reply).forEach(half -> restoreHalf(half.toOtherHalf()));
           log.continueWith(
               nextPosition.length == 0 ? onLastPage : () -> copyPage(nextPosition, onLastPage));
         });
@@ -128,23 +138,23 @@ final class LinkCopy {
       long afterVersion, Map<EdgeImage.Identity, EdgeImage> lastImages, Runnable onCopied) {
     callPeer(
         MessageType.READ_OUTBOX,
-        request -> request.writeVarint(afterVersion),
+        RebuildRead.newBuilder().setAfterVersion(afterVersion),
+        OutboxPage.parser(),
         reply -> {
-          long version = Math.max(afterVersion, reply.readVarint());
-          long tailVersion = reply.readVarint();
-          long peerPosition = reply.readVarint();
+          long version = Math.max(afterVersion, reply.getTrimmedVersion());
+          WireReader mirrors = new WireReader(reply.getMirrors().toByteArray());
           // A peer that has lost this direction logs only new writes, which it sends as usual.
-          while (isCopied(EdgeDirection.IN) && reply.hasRemaining()) {
-            version = reply.readVarint();
-            EdgeImage outHalf = EdgeImage.ofMirror(Slice.of(reply.readBytes()));
+          while (isCopied(EdgeDirection.IN) && mirrors.hasRemaining()) {
+            version = mirrors.readVarint();
+            EdgeImage outHalf = EdgeImage.ofMirror(Slice.of(mirrors.readBytes()));
             lastImages.put(outHalf.identity(), outHalf.toOtherHalf());
           }
-          if (isCopied(EdgeDirection.IN) && version < tailVersion) {
+          if (isCopied(EdgeDirection.IN) && version < reply.getTailVersion()) {
             readOutbox(version, lastImages, onCopied);
             return;
           }
           lastImages.values().forEach(this::restoreHalf);
-          log.getEvaluator().recordMirrorProgress(peerShard, 0, peerPosition);
+          log.getEvaluator().recordMirrorProgress(peerShard, 0, reply.getBookmarkPosition());
           evaluator.setLinkPositions(peerShard, 0, version);
           log.continueWith(onCopied);
         });
@@ -157,15 +167,20 @@ final class LinkCopy {
     }
   }
 
-  private void callPeer(
-      MessageType type, Consumer<WireWriter> writeBody, Consumer<WireReader> onReply) {
+  private static List<EdgeImage> decodeHalves(HalfPage page) {
+    return EdgeImage.decodeAll(new WireReader(page.getHalves().toByteArray()));
+  }
+
+  private <R> void callPeer(
+      MessageType type, RebuildRead.Builder request, Parser<R> parser, Consumer<R> onReply) {
     long sentVersion = replica.getState().getLink(peerShard).getTrimmedVersion();
     ShardCall call =
         ShardCall.of(
-            request ->
-                writeBody.accept(request.writeVarint(replica.getShard()).writeVarint(sentVersion)),
-            reply -> log.runStep(() -> onReply.accept(reply)),
-            _ -> scheduleRetry(() -> callPeer(type, writeBody, onReply)));
+            output ->
+                output.writeMessage(
+                    request.setCallerShard(replica.getShard()).setSentVersion(sentVersion).build()),
+            reply -> log.runStep(() -> onReply.accept(reply.readMessage(parser))),
+            _ -> scheduleRetry(() -> callPeer(type, request, parser, onReply)));
     EngineLoop loop = replica.getLoop();
     loop.getCalls()
         .callNodeThenLeader(peerSurvivor, peerShard, type, loop.getNowNs() + CALL_TIMEOUT_NS, call);

@@ -80,12 +80,16 @@ record RebuildRecord(
 
   /** Logs this record with {@code newStage}. */
   void logStage(Evaluator evaluator, Stage newStage) {
+    evaluator.setSystemValue(SystemKeys.REBUILD_RECORD, encode(newStage));
+  }
+
+  byte[] encode(Stage newStage) {
     WireWriter output =
         new WireWriter()
             .writeVarint(epoch)
             .writeByte(newStage.ordinal())
             .writeVarint(firstUnconfirmedVersion);
     links.forEach(link -> link.encode(output));
-    evaluator.setSystemValue(SystemKeys.REBUILD_RECORD, output.toByteArray());
+    return output.toByteArray();
   }
 }

@@ -1,17 +1,17 @@
 package io.raftgraph.engine.recovery;
 
 import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.Messenger;
 import io.raftgraph.engine.runtime.PeerHealth;
 import io.raftgraph.engine.runtime.Platform;
 import io.raftgraph.engine.runtime.RecoveryPlans;
 import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.engine.wire.MessageType;
+import io.raftgraph.engine.wire.proto.PlanNotice;
 import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.protocol.v1.NodeInfo;
 import io.raftgraph.protocol.v1.Problem;
 import io.raftgraph.protocol.v1.RecoveryPlan;
-import io.raftgraph.protocol.wire.WireReader;
-import io.raftgraph.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
@@ -50,35 +50,8 @@ final class Fence implements Topology.Listener {
    */
   private static final long SAME_START_NS = TimeUnit.SECONDS.toNanos(2);
 
-  /**
-   * What a node tells a peer that runs another plan.
-   *
-   * @param runningNs for how long the sender's process has run {@code plan}
-   * @param hasMajority whether the sender belongs to a connected majority
-   * @param planIds the ids of {@code plan} and of all its predecessors, including 0
-   */
-  private record Notice(
-      RecoveryPlan plan, long runningNs, boolean hasMajority, List<Long> planIds) {
-    static Notice decode(WireReader input) {
-      Notice notice =
-          new Notice(
-              input.readMessage(RecoveryPlan.parser()),
-              input.readLong(),
-              input.readBoolean(),
-              new ArrayList<>());
-      while (input.hasRemaining()) {
-        notice.planIds.add(input.readLong());
-      }
-      return notice;
-    }
-
-    void encode(WireWriter output) {
-      output.writeMessage(plan).writeLong(runningNs).writeBoolean(hasMajority);
-      planIds.forEach(output::writeLong);
-    }
-  }
-
   private final EngineLoop loop;
+
   private final PlanStore store;
   private final Runnable onFenceChanged;
   private final long startNs;
@@ -110,7 +83,9 @@ final class Fence implements Topology.Listener {
               (peerId, planId) -> loop.execute(() -> onOtherPlan(peerId, planId)));
     }
     loop.getMessenger()
-        .register(MessageType.PLAN_NOTICE, (_, _, _, body) -> onNotice(Notice.decode(body)));
+        .register(
+            MessageType.PLAN_NOTICE,
+            (_, _, _, body) -> onNotice(body.readMessage(PlanNotice.parser())));
     loop.getTopology().addListener(this);
     loop.getNode().addProblemSource(this::listProblems);
   }
@@ -146,20 +121,20 @@ final class Fence implements Topology.Listener {
   private void sendNotice(int peerId) {
     if (!loop.getNode().isFenced()) {
       ClusterMap map = loop.getTopology().getClusterMap();
-      new Notice(
-              RecoveryPlans.getPlan(map),
-              loop.getNowNs() - planStartNs,
-              hasMajorityWithout(List.of()),
-              RecoveryPlans.listPlanIds(map))
-          .encode(
-              loop.getMessenger()
-                  .sendToShard(
-                      peerId, loop.getTopology().getMetadataShard(), MessageType.PLAN_NOTICE));
+      loop.getMessenger()
+          .sendToShard(peerId, loop.getTopology().getMetadataShard(), MessageType.PLAN_NOTICE)
+          .writeMessage(
+              PlanNotice.newBuilder()
+                  .setPlan(RecoveryPlans.getPlan(map))
+                  .setRunningNs(loop.getNowNs() - planStartNs)
+                  .setMajority(hasMajorityWithout(List.of()))
+                  .addAllPlanIds(RecoveryPlans.listPlanIds(map))
+                  .build());
     }
   }
 
-  private void onNotice(Notice notice) {
-    RecoveryPlan plan = notice.plan();
+  private void onNotice(PlanNotice notice) {
+    RecoveryPlan plan = notice.getPlan();
     if (loop.getNode().isFenced()
         || RecoveryPlans.listPlanIds(loop.getTopology().getClusterMap()).contains(plan.getId())
         || store.listPreparedPlans().contains(plan)
@@ -176,14 +151,15 @@ final class Fence implements Topology.Listener {
     }
   }
 
-  private boolean mustStop(Notice notice) {
-    if (notice.planIds().contains(loop.getTopology().getPlanId())) {
+  private boolean mustStop(PlanNotice notice) {
+    if (notice.getPlanIdsList().contains(loop.getTopology().getPlanId())) {
       // The members of a successor may still count as connected, but are leaving this node's plan.
-      return !hasMajorityWithout(notice.plan().getMembersList());
+      return !hasMajorityWithout(notice.getPlan().getMembersList());
     }
     boolean hasJustReturned =
-        loop.getNowNs() - startNs < Math.min(notice.runningNs() + SAME_START_NS, RETURN_PERIOD_NS);
-    return (notice.hasMajority() || hasJustReturned) && !hasMajorityWithout(List.of());
+        loop.getNowNs() - startNs
+            < Math.min(notice.getRunningNs() + SAME_START_NS, RETURN_PERIOD_NS);
+    return (notice.getMajority() || hasJustReturned) && !hasMajorityWithout(List.of());
   }
 
   /** Returns whether most nodes are connected and run this node's plan. */

@@ -6,6 +6,7 @@ import io.raftgraph.engine.runtime.RequestContext;
 import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.engine.wire.MessageType;
+import io.raftgraph.engine.wire.proto.SurveyRequest;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.protocol.v1.ErrorCode;
@@ -71,7 +72,13 @@ final class PlanCoordinator {
         map.getNodesList().stream().map(NodeInfo::getId).toList(),
         MessageType.SURVEY_NODE,
         ROUND_TIMEOUT_NS,
-        output -> output.writeLong(id).writeVarint(metadataNodeId).writeLong(metadataVersion),
+        output ->
+            output.writeMessage(
+                SurveyRequest.newBuilder()
+                    .setSurveyId(id)
+                    .setMetadataNode(metadataNodeId)
+                    .setMetadataVersion(metadataVersion)
+                    .build()),
         (nodeId, reply) -> reports.put(nodeId, NodeReport.decode(reply)),
         errors -> {
           try {

@@ -7,6 +7,7 @@ import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Platform;
 import io.raftgraph.engine.runtime.RecoveryPlans;
 import io.raftgraph.engine.wire.MessageType;
+import io.raftgraph.engine.wire.proto.SurveyRequest;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.protocol.v1.ErrorCode;
@@ -80,16 +81,17 @@ final class PlanStore {
     }
   }
 
-  private void onSurvey(Caller caller, WireReader request) {
+  private void onSurvey(Caller caller, WireReader body) {
     if (loop.getNode().isFenced()) {
       throw new RaftGraphException(
           ErrorCode.CONDITION_FAILED,
           "node %d is fenced by an earlier admin force-leader; see its log"
               .formatted(loop.getNodeId()));
     }
-    surveyId = request.readLong();
+    SurveyRequest request = body.readMessage(SurveyRequest.parser());
+    surveyId = request.getSurveyId();
     surveyTimeNs = loop.getNowNs();
-    controlPlane.pollCache(request.readVarint32(), request.readLong());
+    controlPlane.pollCache(request.getMetadataNode(), request.getMetadataVersion());
     collectReports(caller, new ArrayList<>());
   }
 

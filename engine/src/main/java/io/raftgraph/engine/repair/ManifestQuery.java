@@ -3,6 +3,7 @@ package io.raftgraph.engine.repair;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.wire.MessageType;
+import io.raftgraph.engine.wire.proto.ManifestRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -41,7 +42,12 @@ final class ManifestQuery {
               MessageType.GET_MANIFEST,
               loop.getNowNs() + TIMEOUT_NS,
               ShardCall.of(
-                  request -> request.writeVarint(receiver.epoch()).writeVarint(index),
+                  request ->
+                      request.writeMessage(
+                          ManifestRequest.newBuilder()
+                              .setEpoch(receiver.epoch())
+                              .setIndex(index)
+                              .build()),
                   reply -> {
                     query.manifests.add(Manifest.read(reply));
                     if (query.isFinished) {

@@ -3,6 +3,7 @@ package io.raftgraph.engine.repair;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.wire.MessageType;
+import io.raftgraph.engine.wire.proto.RecordsRequest;
 import io.raftgraph.raft.HistoryEpochs;
 import io.raftgraph.storage.segment.EncodedRecords;
 import java.util.HashMap;
@@ -139,13 +140,15 @@ final class RecordTransfer<T> {
         new SourceSet.Request<Reply<T>>(
             MessageType.READ_RECORDS,
             replySizeEstimate,
-            request ->
-                request
-                    .writeVarint(epoch)
-                    .writeVarint(nextIndex)
-                    .writeVarint(fromIndex)
-                    .writeVarint(toIndex)
-                    .writeVarint(2L * chunkSize),
+            mayCompress ->
+                RecordsRequest.newBuilder()
+                    .setEpoch(epoch)
+                    .setPinnedIndex(nextIndex)
+                    .setFromIndex(fromIndex)
+                    .setToIndex(toIndex)
+                    .setMaxBytes(2 * chunkSize)
+                    .setMayCompress(mayCompress)
+                    .build(),
             sink::allocateArray,
             content -> {
               EncodedRecords records = EncodedRecords.verify("of a peer", content, fromIndex);

@@ -8,6 +8,9 @@ import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.ReplicaListener;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.wire.MessageType;
+import io.raftgraph.engine.wire.proto.ChunkRequest;
+import io.raftgraph.engine.wire.proto.ManifestRequest;
+import io.raftgraph.engine.wire.proto.RecordsRequest;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.wire.WireReader;
@@ -104,16 +107,17 @@ public final class RepairSource implements ReplicaListener {
   }
 
   /** Committed entries from before and after a rebuild may conflict. */
-  private static void checkEpoch(Replica replica, WireReader request) {
-    if (request.readVarint() != getEpoch(replica)) {
+  private static void checkEpoch(Replica replica, int requestedEpoch) {
+    if (requestedEpoch != getEpoch(replica)) {
       throw new RaftGraphException(ErrorCode.UNAVAILABLE, "the replica has another history");
     }
   }
 
-  private void sendManifest(Replica replica, Caller caller, WireReader request) {
-    checkEpoch(replica, request);
+  private void sendManifest(Replica replica, Caller caller, WireReader body) {
+    ManifestRequest request = body.readMessage(ManifestRequest.parser());
+    checkEpoch(replica, request.getEpoch());
     int epoch = getEpoch(replica);
-    long index = request.readVarint();
+    long index = request.getIndex();
     long nowNs = loop.getNowNs();
     boolean isLeader = replica.getRaft().isLeader();
     long nextSequence = replica.getState().getNextSequence();
@@ -218,23 +222,25 @@ public final class RepairSource implements ReplicaListener {
     return position != null && position.index() == index ? position : null;
   }
 
-  private void sendRecords(Replica replica, Caller caller, WireReader request) {
-    checkEpoch(replica, request);
-    getPins(replica).pinLog(caller.getNodeId(), request.readVarint(), 0, loop.getNowNs());
+  private void sendRecords(Replica replica, Caller caller, WireReader body) {
+    RecordsRequest request = body.readMessage(RecordsRequest.parser());
+    checkEpoch(replica, request.getEpoch());
+    getPins(replica).pinLog(caller.getNodeId(), request.getPinnedIndex(), 0, loop.getNowNs());
     getPins(replica).removeCopy(caller.getNodeId());
-    long fromIndex = request.readVarint();
-    long toIndex = request.readVarint();
-    int maxBytes = request.readVarint32();
     sendContent(
         replica,
         caller,
-        request,
-        maxBytes / 2,
-        () -> replica.getLog().readRecords(fromIndex, toIndex, maxBytes));
+        request.getMayCompress(),
+        request.getMaxBytes() / 2,
+        () ->
+            replica
+                .getLog()
+                .readRecords(request.getFromIndex(), request.getToIndex(), request.getMaxBytes()));
   }
 
-  private void sendSnapshotChunk(Replica replica, Caller caller, WireReader request) {
-    SnapshotChunk chunk = SnapshotChunk.read(request);
+  private void sendSnapshotChunk(Replica replica, Caller caller, WireReader body) {
+    ChunkRequest request = body.readMessage(ChunkRequest.parser());
+    SnapshotChunk chunk = SnapshotChunk.fromRequest(request);
     String path = replica.getShardLog().getSnapshots().getPath(chunk.id());
     long nowNs = loop.getNowNs();
     TransferPins pins = getPins(replica);
@@ -242,7 +248,7 @@ public final class RepairSource implements ReplicaListener {
     sendContent(
         replica,
         caller,
-        request,
+        request.getMayCompress(),
         chunk.length(),
         () -> {
           StorageFile file = pins.pinSnapshot(path, nowNs);
@@ -293,13 +299,14 @@ public final class RepairSource implements ReplicaListener {
   }
 
   /** The stream's pin keeps the file, so the transfer needs no {@link TransferPins}. */
-  private void sendPinnedChunk(Replica replica, Caller caller, WireReader request) {
-    SnapshotChunk chunk = SnapshotChunk.read(request);
+  private void sendPinnedChunk(Replica replica, Caller caller, WireReader body) {
+    ChunkRequest request = body.readMessage(ChunkRequest.parser());
+    SnapshotChunk chunk = SnapshotChunk.fromRequest(request);
     String path = replica.getShardLog().getSnapshots().getPath(chunk.id());
     sendContent(
         replica,
         caller,
-        request,
+        request.getMayCompress(),
         chunk.length(),
         () -> {
           try (StorageFile file = fileSystem.open(path, FileSystem.OpenMode.READ)) {
@@ -326,10 +333,9 @@ public final class RepairSource implements ReplicaListener {
   private void sendContent(
       Replica replica,
       Caller caller,
-      WireReader request,
+      boolean mayCompress,
       int expectedBytes,
       Callable<byte[]> read) {
-    boolean mayCompress = request.readBoolean();
     int epoch = getEpoch(replica);
     Runnable send =
         () ->

@@ -1,7 +1,6 @@
 package io.raftgraph.engine.repair;
 
-import io.raftgraph.protocol.wire.WireReader;
-import io.raftgraph.protocol.wire.WireWriter;
+import io.raftgraph.engine.wire.proto.ChunkRequest;
 import io.raftgraph.storage.SnapshotId;
 import io.raftgraph.storage.file.Buffers;
 import io.raftgraph.storage.file.ChunkTable;
@@ -19,21 +18,23 @@ record SnapshotChunk(SnapshotId id, long offset, int length, int checksum) {
         table.getChunkChecksum(chunkIndex));
   }
 
-  static SnapshotChunk read(WireReader input) {
+  static SnapshotChunk fromRequest(ChunkRequest request) {
     return new SnapshotChunk(
-        new SnapshotId(input.readVarint(), input.readVarint()),
-        input.readVarint(),
-        input.readVarint32(),
-        input.readInt());
+        new SnapshotId(request.getSnapshotIndex(), request.getSnapshotTerm()),
+        request.getOffset(),
+        request.getLength(),
+        request.getChecksum());
   }
 
-  void write(WireWriter output) {
-    output
-        .writeVarint(id.index())
-        .writeVarint(id.term())
-        .writeVarint(offset)
-        .writeVarint(length)
-        .writeInt(checksum);
+  ChunkRequest toRequest(boolean mayCompress) {
+    return ChunkRequest.newBuilder()
+        .setSnapshotIndex(id.index())
+        .setSnapshotTerm(id.term())
+        .setOffset(offset)
+        .setLength(length)
+        .setChecksum(checksum)
+        .setMayCompress(mayCompress)
+        .build();
   }
 
   boolean matches(ByteBuffer content) {

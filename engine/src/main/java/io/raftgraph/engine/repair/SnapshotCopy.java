@@ -78,7 +78,7 @@ final class SnapshotCopy {
         new SourceSet.Request<ByteBuffer>(
             readType,
             chunk.length(),
-            chunk::write,
+            chunk::toRequest,
             byte[]::new,
             content -> {
               if (!chunk.matches(content)) {

@@ -1,5 +1,6 @@
 package io.raftgraph.engine.repair;
 
+import com.google.protobuf.MessageLite;
 import io.raftgraph.engine.background.BackgroundQueue;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.PeerHealth;
@@ -7,7 +8,6 @@ import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.protocol.v1.ErrorCode;
-import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.storage.file.CorruptFileException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -26,6 +26,10 @@ import java.util.function.LongConsumer;
  * lacks the data, sends damaged data or does not answer. Owned by one loop.
  */
 final class SourceSet {
+  interface BodyFactory {
+    MessageLite createBody(boolean mayCompress);
+  }
+
   /** The requests that a transfer has in flight or has not yet consumed. */
   static final int WINDOW_SIZE = 16;
 
@@ -54,7 +58,7 @@ final class SourceSet {
   record Request<T>(
       MessageType type,
       int expectedBytes,
-      Consumer<WireWriter> body,
+      BodyFactory body,
       IntFunction<byte[]> allocator,
       Function<ByteBuffer, T> verifier,
       Consumer<T> onContent,
@@ -186,10 +190,7 @@ final class SourceSet {
             request.type(),
             startNs + timeoutNs,
             ShardCall.of(
-                output -> {
-                  request.body().accept(output);
-                  output.writeBoolean(shouldCompress(source));
-                },
+                output -> output.writeMessage(request.body().createBody(shouldCompress(source))),
                 reply -> {
                   source.window.releaseAfterReply(loop.getNowNs() - startNs);
                   onReply.accept(ChunkReply.read(reply, request.allocator()));

@@ -4,11 +4,11 @@ import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.engine.shard.ElectionSpaceCheck;
 import io.raftgraph.engine.wire.MessageType;
+import io.raftgraph.engine.wire.proto.DiskReport;
 import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.NodeInfo;
-import io.raftgraph.protocol.wire.WireReader;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -59,7 +59,9 @@ public final class ClusterCapacity implements ElectionSpaceCheck {
         });
     if (loop.getIndex() == 0) {
       loop.getMessenger()
-          .register(MessageType.DISK_REPORT, (nodeId, _, _, body) -> onReport(nodeId, body));
+          .register(
+              MessageType.DISK_REPORT,
+              (nodeId, _, _, body) -> onReport(nodeId, body.readMessage(DiskReport.parser())));
       loop.scheduleRepeating(CHECK_INTERVAL_NS, this::sendReportIfDue);
     }
   }
@@ -168,14 +170,14 @@ public final class ClusterCapacity implements ElectionSpaceCheck {
     return report;
   }
 
-  private void onReport(int nodeId, WireReader body) {
+  private void onReport(int nodeId, DiskReport message) {
     Report report =
         new Report(
-            body.readBoolean(),
-            body.readBoolean(),
-            body.readVarint(),
+            message.getDiskFull(),
+            message.getDiskExhausted(),
+            message.getSpareBytesPerReplica(),
             loop.getNowNs() + REPORT_LIFETIME_NS);
-    boolean isFull = report.isDiskFull() || body.readBoolean();
+    boolean isFull = report.isDiskFull() || message.getMemoryFull();
     loop.getNode()
         .broadcast(
             target -> {
@@ -196,10 +198,13 @@ public final class ClusterCapacity implements ElectionSpaceCheck {
           && (isFull || hasReportedFull || shardPeers.get(node.getId()))) {
         loop.getMessenger()
             .sendToLoop(node.getId(), 0, MessageType.DISK_REPORT)
-            .writeBoolean(localDisk.isFull())
-            .writeBoolean(localDisk.isExhausted())
-            .writeVarint(localDisk.getSpareBytes() / hostReplicaCount)
-            .writeBoolean(isMemoryFull.getAsBoolean());
+            .writeMessage(
+                DiskReport.newBuilder()
+                    .setDiskFull(localDisk.isFull())
+                    .setDiskExhausted(localDisk.isExhausted())
+                    .setSpareBytesPerReplica(localDisk.getSpareBytes() / hostReplicaCount)
+                    .setMemoryFull(isMemoryFull.getAsBoolean())
+                    .build());
       }
     }
     hasReportedFull = isFull;

@@ -5,8 +5,8 @@ import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.engine.wire.SystemKeys;
+import io.raftgraph.engine.wire.proto.LossReport;
 import io.raftgraph.graph.state.Evaluator;
-import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.raft.Configuration;
 import io.raftgraph.raft.RaftNode;
 import org.slf4j.Logger;
@@ -27,7 +27,9 @@ public final class HistoryLosses {
     this.replicas = replicas;
     this.loop = loop;
     loop.getMessenger()
-        .register(MessageType.LOSS_REPORT, (_, _, shard, body) -> raiseFloor(shard, body));
+        .register(
+            MessageType.LOSS_REPORT,
+            (_, _, shard, body) -> raiseFloor(shard, body.readMessage(LossReport.parser())));
   }
 
   /** Tells the leader that no member holds the entry {@code index}. The report may be lost. */
@@ -45,25 +47,27 @@ public final class HistoryLosses {
         floor ->
             loop.getMessenger()
                 .sendToShard(leaderId, replica.getShard(), MessageType.LOSS_REPORT)
-                .writeVarint(term)
-                .writeVarint(configurationIndex)
-                .writeVarint(floor.index())
-                .writeVarint(floor.sequence())
-                .writeLong(floor.expiredTimeMs()),
+                .writeMessage(
+                    LossReport.newBuilder()
+                        .setTerm(term)
+                        .setConfigurationIndex(configurationIndex)
+                        .setFloorIndex(floor.index())
+                        .setFloorSequence(floor.sequence())
+                        .setFloorExpiredTimeMs(floor.expiredTimeMs())
+                        .build()),
         _ -> {});
   }
 
-  private void raiseFloor(int shard, WireReader report) {
-    long term = report.readVarint();
-    long configurationIndex = report.readVarint();
+  private void raiseFloor(int shard, LossReport report) {
     RetentionFloor floor =
-        new RetentionFloor(report.readVarint(), report.readVarint(), report.readLong());
+        new RetentionFloor(
+            report.getFloorIndex(), report.getFloorSequence(), report.getFloorExpiredTimeMs());
     Replica leader = replicas.get(shard);
     // A reporter with another configuration has not asked every member.
     if (leader == null
         || !leader.isWritable()
-        || leader.getTerm() != term
-        || leader.getRaft().configuration().index() != configurationIndex) {
+        || leader.getTerm() != report.getTerm()
+        || leader.getRaft().configuration().index() != report.getConfigurationIndex()) {
       return;
     }
     Evaluator evaluator = leader.getEvaluator();

@@ -8,8 +8,8 @@ import io.raftgraph.engine.shard.NodeReplicas;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.ReplicaListener;
 import io.raftgraph.engine.wire.MessageType;
+import io.raftgraph.engine.wire.proto.CleanupRequest;
 import io.raftgraph.protocol.v1.RetentionPolicy;
-import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.raft.Entry;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -82,11 +82,13 @@ public final class RetentionService implements ReplicaListener {
       replicas.get(loop).addListener(service);
       service.registerLeaderRequest(
           MessageType.FLOOR_REQUEST,
-          (leader, body) ->
-              leader.advancer().skipEntriesWithoutChanges(body.readVarint(), body.readVarint()));
+          (leader, request) ->
+              leader
+                  .advancer()
+                  .skipEntriesWithoutChanges(request.getIndex(), request.getSequence()));
       service.registerLeaderRequest(
           MessageType.CHECKPOINT_REQUEST,
-          (leader, body) -> leader.cleaner().logCheckpoint(body.readVarint()));
+          (leader, request) -> leader.cleaner().logCheckpoint(request.getIndex()));
       loop.scheduleRepeating(INTERVAL_NS, service::applyPolicy);
     }
     return servicesByLoop;
@@ -138,16 +140,17 @@ public final class RetentionService implements ReplicaListener {
 
   /** Drops a request unless the writable leader of the sender's term receives it. */
   private void registerLeaderRequest(
-      MessageType type, BiConsumer<ReplicaRetention, WireReader> handler) {
+      MessageType type, BiConsumer<ReplicaRetention, CleanupRequest> handler) {
     loop.getMessenger()
         .register(
             type,
             (_, _, shard, body) -> {
+              CleanupRequest request = body.readMessage(CleanupRequest.parser());
               ReplicaRetention retention = retentionByShard.get(shard);
               if (retention != null
                   && retention.replica().isWritable()
-                  && retention.replica().getTerm() == body.readVarint()) {
-                handler.accept(retention, body);
+                  && retention.replica().getTerm() == request.getTerm()) {
+                handler.accept(retention, request);
               }
             });
   }

@@ -2,14 +2,13 @@ package io.raftgraph.engine.retention;
 
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.wire.MessageType;
-import io.raftgraph.protocol.wire.WireWriter;
+import io.raftgraph.engine.wire.proto.CleanupRequest;
 import io.raftgraph.raft.Configuration;
 import io.raftgraph.storage.segment.LogPosition;
 import io.raftgraph.storage.segment.SegmentLog;
 import io.raftgraph.storage.segment.SegmentRange;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -132,7 +131,7 @@ final class SegmentCleaner {
     } else if (next.sequence() == floor.sequence()) {
       sendToLeader(
           MessageType.FLOOR_REQUEST,
-          body -> body.writeVarint(next.index()).writeVarint(next.sequence()));
+          CleanupRequest.newBuilder().setIndex(next.index()).setSequence(next.sequence()));
     }
   }
 
@@ -140,19 +139,19 @@ final class SegmentCleaner {
     long nowNs = replica.getLoop().getNowNs();
     blockedSinceNs = Math.min(blockedSinceNs, nowNs);
     if (isUrgent || nowNs - blockedSinceNs >= getCheckpointDelayNs(replica)) {
-      sendToLeader(MessageType.CHECKPOINT_REQUEST, body -> body.writeVarint(neededIndex));
+      sendToLeader(
+          MessageType.CHECKPOINT_REQUEST, CleanupRequest.newBuilder().setIndex(neededIndex));
     }
   }
 
-  private void sendToLeader(MessageType type, Consumer<WireWriter> bodyWriter) {
+  private void sendToLeader(MessageType type, CleanupRequest.Builder request) {
     int leaderId = replica.getRaft().leaderId();
     if (leaderId != Configuration.NO_NODE && replica.isCurrent()) {
-      bodyWriter.accept(
-          replica
-              .getLoop()
-              .getMessenger()
-              .sendToShard(leaderId, replica.getShard(), type)
-              .writeVarint(replica.getTerm()));
+      replica
+          .getLoop()
+          .getMessenger()
+          .sendToShard(leaderId, replica.getShard(), type)
+          .writeMessage(request.setTerm(replica.getTerm()).build());
     }
   }
 

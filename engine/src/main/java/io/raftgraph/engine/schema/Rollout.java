@@ -1,8 +1,11 @@
 package io.raftgraph.engine.schema;
 
+import com.google.protobuf.ByteString;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.wire.MessageType;
+import io.raftgraph.engine.wire.proto.RolloutStep;
+import io.raftgraph.engine.wire.proto.RolloutStepReply;
 import io.raftgraph.graph.schema.SchemaState;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
@@ -128,10 +131,13 @@ final class Rollout {
     callShard(
         shard,
         MessageType.VALIDATE_SCHEMA_PAGE,
-        request -> writeRevision(shard, request).writeBytes(position),
-        reply -> {
-          byte[] nextPosition = reply.readBytes();
-          violations.addAll(SchemaProgress.readViolations(reply));
+        request ->
+            request.writeMessage(
+                createStep(shard).setPosition(ByteString.copyFrom(position)).build()),
+        body -> {
+          RolloutStepReply reply = body.readMessage(RolloutStepReply.parser());
+          byte[] nextPosition = reply.getNextPosition().toByteArray();
+          violations.addAll(reply.getViolationsList());
           if (nextPosition.length == 0 || isPhaseAborted()) {
             completeStep();
           } else {
@@ -144,15 +150,15 @@ final class Rollout {
     callShard(
         shard,
         MessageType.PREPARE_SCHEMA,
-        request -> writeRevision(shard, request),
+        request -> request.writeMessage(createStep(shard).build()),
         reply -> {
-          violations.addAll(SchemaProgress.readViolations(reply));
+          violations.addAll(reply.readMessage(RolloutStepReply.parser()).getViolationsList());
           completeStep();
         });
   }
 
-  private WireWriter writeRevision(int shard, WireWriter request) {
-    return request.writeVarint(state.revision()).writeVarint(shardEpochs[shard]);
+  private RolloutStep.Builder createStep(int shard) {
+    return RolloutStep.newBuilder().setRevision(state.revision()).setEpoch(shardEpochs[shard]);
   }
 
   private void runPhase(IntConsumer startShard, Runnable onSucceeded) {

@@ -44,7 +44,7 @@ record SchemaProgress(
             ShardCall.of(_ -> {}, reply -> onProgress.accept(decode(reply)), onFailure));
   }
 
-  static List<SchemaViolation> readViolations(WireReader input) {
+  private static List<SchemaViolation> readViolations(WireReader input) {
     List<SchemaViolation> violations = new ArrayList<>();
     while (input.hasRemaining()) {
       violations.add(input.readMessage(SchemaViolation.parser()));

@@ -8,6 +8,8 @@ import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.shard.Waiter;
 import io.raftgraph.engine.wire.MessageType;
+import io.raftgraph.engine.wire.proto.RolloutStep;
+import io.raftgraph.engine.wire.proto.RolloutStepReply;
 import io.raftgraph.graph.schema.SchemaState;
 import io.raftgraph.graph.schema.ShardSchema;
 import io.raftgraph.protocol.RaftGraphException;
@@ -40,10 +42,10 @@ final class ShardSchemaHandler {
    *
    * @throws RaftGraphException CONDITION_FAILED if the shard has another revision or epoch
    */
-  static ShardSchema readRules(Replica leader, WireReader request) {
+  static ShardSchema readRules(Replica leader, RolloutStep request) {
     ShardSchema rules = leader.getEvaluator().getSchema();
-    if (request.readVarint() != rules.state().revision()
-        || request.readVarint32() != HistoryEpochs.getEpoch(leader.getTerm())) {
+    if (request.getRevision() != rules.state().revision()
+        || request.getEpoch() != HistoryEpochs.getEpoch(leader.getTerm())) {
       throw new RaftGraphException(
           ErrorCode.CONDITION_FAILED, "the shard has another schema revision or history epoch");
     }
@@ -89,18 +91,25 @@ final class ShardSchemaHandler {
   }
 
   private static void prepareCandidate(Replica leader, Caller caller, WireReader request) {
-    ShardSchema rules = readRules(leader, request);
+    ShardSchema rules = readRules(leader, request.readMessage(RolloutStep.parser()));
     if (!rules.violation().isEmpty()) {
       SchemaViolation violation =
           SchemaViolation.newBuilder()
               .setDescription("in a write during the validation, " + rules.violation())
               .build();
-      LeaderCalls.awaitCommit(leader, caller, () -> caller.reply().writeMessage(violation));
+      LeaderCalls.awaitCommit(
+          leader,
+          caller,
+          () ->
+              caller
+                  .reply()
+                  .writeMessage(RolloutStepReply.newBuilder().addViolations(violation).build()));
       return;
     }
     if (!rules.isPrepared()) {
       leader.getEvaluator().setSchema(new ShardSchema(rules.state(), true, ""));
     }
-    LeaderCalls.awaitCommit(leader, caller, caller::reply);
+    LeaderCalls.awaitCommit(
+        leader, caller, () -> caller.reply().writeMessage(RolloutStepReply.getDefaultInstance()));
   }
 }

@@ -2,6 +2,7 @@ package io.raftgraph.engine.schema;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import io.raftgraph.engine.background.BackgroundQueue;
 import io.raftgraph.engine.runtime.Caller;
 import io.raftgraph.engine.shard.LeaderCalls;
@@ -10,14 +11,14 @@ import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.shard.TaskGuard;
 import io.raftgraph.engine.shard.Waiter;
 import io.raftgraph.engine.wire.MessageType;
+import io.raftgraph.engine.wire.proto.RolloutStep;
+import io.raftgraph.engine.wire.proto.RolloutStepReply;
 import io.raftgraph.graph.schema.ElementChecker;
 import io.raftgraph.graph.store.RowCursor;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.v1.Edge;
 import io.raftgraph.protocol.v1.SchemaViolation;
 import io.raftgraph.protocol.v1.VertexId;
-import io.raftgraph.protocol.wire.WireReader;
-import io.raftgraph.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -47,7 +48,8 @@ final class ValidationPage {
   private final List<SchemaViolation> violations = new ArrayList<>();
   private byte[] position;
 
-  private ValidationPage(Replica leader, Caller caller, WireReader request, BackgroundQueue queue) {
+  private ValidationPage(
+      Replica leader, Caller caller, RolloutStep request, BackgroundQueue queue) {
     this.leader = leader;
     this.caller = caller;
     this.queue = queue;
@@ -55,7 +57,7 @@ final class ValidationPage {
     checker =
         new ElementChecker(
             requireNonNull(ShardSchemaHandler.readRules(leader, request).state().candidate()));
-    position = request.readBytes();
+    position = request.getPosition().toByteArray();
     endNs = leader.getLoop().getNowNs() + PAGE_DURATION_NS;
   }
 
@@ -64,7 +66,8 @@ final class ValidationPage {
         replicas,
         MessageType.VALIDATE_SCHEMA_PAGE,
         (leader, caller, request) -> {
-          ValidationPage page = new ValidationPage(leader, caller, request, queue);
+          ValidationPage page =
+              new ValidationPage(leader, caller, request.readMessage(RolloutStep.parser()), queue);
           // A deposed leader may lack the last mirrors of unchecked writes.
           leader.awaitLeaderRead(Waiter.of(page::submitSlice, caller::redirect));
         });
@@ -96,8 +99,13 @@ final class ValidationPage {
     if (hasRow && violations.size() < MAX_VIOLATION_COUNT && leader.getLoop().getNowNs() < endNs) {
       submitSlice();
     } else {
-      WireWriter reply = caller.reply().writeBytes(position);
-      violations.forEach(reply::writeMessage);
+      caller
+          .reply()
+          .writeMessage(
+              RolloutStepReply.newBuilder()
+                  .addAllViolations(violations)
+                  .setNextPosition(ByteString.copyFrom(position))
+                  .build());
     }
   }
 

@@ -1,9 +1,11 @@
 package io.raftgraph.engine.shard;
 
+import com.google.protobuf.ByteString;
 import io.raftgraph.engine.runtime.Caller;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.wire.MessageType;
+import io.raftgraph.engine.wire.proto.CompareAndSetRequest;
 import io.raftgraph.graph.state.Evaluator;
 import io.raftgraph.graph.state.SystemValue;
 import io.raftgraph.protocol.v1.ErrorCode;
@@ -54,20 +56,18 @@ public final class SystemValueCalls {
       long deadlineNs,
       Runnable onCommitted,
       Consumer<ErrorDetail> onFailure) {
+    CompareAndSetRequest.Builder request =
+        CompareAndSetRequest.newBuilder().setKey(key).setExpectedVersion(expectedVersion);
+    if (value != null) {
+      request.setValue(ByteString.copyFrom(value));
+    }
     loop.getCalls()
         .callLeader(
             shard,
             MessageType.COMPARE_AND_SET_VALUE,
             deadlineNs,
             ShardCall.of(
-                request -> {
-                  request.writeString(key).writeLong(expectedVersion);
-                  if (value != null) {
-                    request.writeBytes(value);
-                  }
-                },
-                _ -> onCommitted.run(),
-                onFailure));
+                output -> output.writeMessage(request.build()), _ -> onCommitted.run(), onFailure));
   }
 
   /** Reads the values whose keys start with {@code prefix}, linearizably. */
@@ -106,10 +106,11 @@ public final class SystemValueCalls {
     return values;
   }
 
-  private static void onCompareAndSet(Replica replica, Caller caller, WireReader request) {
-    String key = request.readString();
-    long expectedVersion = request.readLong();
-    byte[] value = request.hasRemaining() ? request.readBytes() : null;
+  private static void onCompareAndSet(Replica replica, Caller caller, WireReader body) {
+    CompareAndSetRequest request = body.readMessage(CompareAndSetRequest.parser());
+    String key = request.getKey();
+    long expectedVersion = request.getExpectedVersion();
+    byte[] value = request.hasValue() ? request.getValue().toByteArray() : null;
     replica.awaitWritable(
         Waiter.of(
             () -> {

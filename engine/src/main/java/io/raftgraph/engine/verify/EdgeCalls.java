@@ -1,5 +1,6 @@
 package io.raftgraph.engine.verify;
 
+import com.google.protobuf.ByteString;
 import io.raftgraph.engine.mirror.Mirrors;
 import io.raftgraph.engine.runtime.Caller;
 import io.raftgraph.engine.runtime.EngineLoop;
@@ -7,12 +8,14 @@ import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Waiter;
 import io.raftgraph.engine.wire.MessageType;
+import io.raftgraph.engine.wire.proto.EdgeHalves;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -23,9 +26,6 @@ import java.util.function.Consumer;
 final class EdgeCalls {
   private static final long TIMEOUT_NS = TimeUnit.SECONDS.toNanos(8);
 
-  /** The request of one call: a header, then {@code halves}. */
-  record Request(int shard, Consumer<WireWriter> writeHeader, List<EdgeHalf> halves) {}
-
   private final EngineLoop loop;
   private final Consumer<ErrorDetail> onFailure;
   private int pendingCallCount;
@@ -35,30 +35,36 @@ final class EdgeCalls {
     this.onFailure = onFailure;
   }
 
-  /** Passes the halves of all replies to {@code onReplies}, unless a call fails. */
-  void callShards(MessageType type, List<Request> requests, Consumer<List<EdgeHalf>> onReplies) {
+  /** Passes the halves that lack an equal other half to {@code onReplies}, unless a call fails. */
+  void findUnmatched(
+      int askingShard,
+      Map<Integer, List<EdgeHalf>> halvesByShard,
+      Consumer<List<EdgeHalf>> onReplies) {
     List<EdgeHalf> repliedHalves = new ArrayList<>();
-    pendingCallCount = requests.size();
+    pendingCallCount = halvesByShard.size();
     if (pendingCallCount == 0) {
       onReplies.accept(repliedHalves);
     }
     Consumer<WireReader> onReply =
         reply -> {
-          repliedHalves.addAll(decodeHalves(reply));
+          repliedHalves.addAll(decodeHalves(reply.readMessage(EdgeHalves.parser())));
           if (--pendingCallCount == 0) {
             onReplies.accept(repliedHalves);
           }
         };
-    for (Request request : requests) {
-      Consumer<WireWriter> writeRequest =
-          request.writeHeader.andThen(output -> encodeHalves(request.halves, output));
-      loop.getCalls()
-          .callLeader(
-              request.shard,
-              type,
-              loop.getNowNs() + TIMEOUT_NS,
-              ShardCall.of(writeRequest, onReply, this::failCalls));
-    }
+    halvesByShard.forEach(
+        (shard, halves) ->
+            loop.getCalls()
+                .callLeader(
+                    shard,
+                    MessageType.FIND_UNMATCHED_HALVES,
+                    loop.getNowNs() + TIMEOUT_NS,
+                    ShardCall.of(
+                        output ->
+                            output.writeMessage(
+                                encodeHalves(halves).setAskingShard(askingShard).build()),
+                        onReply,
+                        this::failCalls)));
   }
 
   private void failCalls(ErrorDetail error) {
@@ -84,11 +90,14 @@ final class EdgeCalls {
             Waiter.of(onSaved, caller::redirect));
   }
 
-  static void encodeHalves(List<EdgeHalf> halves, WireWriter output) {
+  static EdgeHalves.Builder encodeHalves(List<EdgeHalf> halves) {
+    WireWriter output = new WireWriter();
     halves.forEach(half -> half.encode(output));
+    return EdgeHalves.newBuilder().setHalves(ByteString.copyFrom(output.array(), 0, output.size()));
   }
 
-  static List<EdgeHalf> decodeHalves(WireReader input) {
+  static List<EdgeHalf> decodeHalves(EdgeHalves message) {
+    WireReader input = new WireReader(message.getHalves().toByteArray());
     List<EdgeHalf> halves = new ArrayList<>();
     while (input.hasRemaining()) {
       halves.add(EdgeHalf.decode(input));

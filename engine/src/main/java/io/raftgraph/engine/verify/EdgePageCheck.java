@@ -8,6 +8,7 @@ import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.shard.TaskGuard;
 import io.raftgraph.engine.shard.Waiter;
 import io.raftgraph.engine.wire.MessageType;
+import io.raftgraph.engine.wire.proto.EdgeHalves;
 import io.raftgraph.graph.store.EdgeCursor;
 import io.raftgraph.graph.store.RowCursor;
 import io.raftgraph.protocol.v1.ErrorCode;
@@ -81,21 +82,15 @@ final class EdgePageCheck {
       return;
     }
 
-    List<EdgeCalls.Request> requests = new ArrayList<>();
-    halvesByPeer.forEach(
-        (peerShard, halves) ->
-            requests.add(
-                new EdgeCalls.Request(
-                    peerShard, output -> output.writeVarint(leader.getShard()), halves)));
     EdgeCalls.awaitMirrors(
         mirrors,
         leader,
         caller,
         halvesByPeer.keySet(),
         () ->
-            calls.callShards(
-                MessageType.FIND_UNMATCHED_HALVES,
-                requests,
+            calls.findUnmatched(
+                leader.getShard(),
+                halvesByPeer,
                 halves -> awaitLeaderRead(leader, caller, () -> confirmMismatches(halves))));
   }
 
@@ -125,8 +120,8 @@ final class EdgePageCheck {
 
   private static void findUnmatched(
       Mirrors mirrors, Replica replica, Caller caller, WireReader input) {
-    int askingShard = input.readVarint32();
-    List<EdgeHalf> halves = EdgeCalls.decodeHalves(input);
+    EdgeHalves request = input.readMessage(EdgeHalves.parser());
+    List<EdgeHalf> halves = EdgeCalls.decodeHalves(request);
     awaitLeaderRead(
         replica,
         caller,
@@ -139,8 +134,8 @@ final class EdgePageCheck {
               mirrors,
               replica,
               caller,
-              halves.isEmpty() ? Set.of() : Set.of(askingShard),
-              () -> EdgeCalls.encodeHalves(halves, caller.reply()));
+              halves.isEmpty() ? Set.of() : Set.of(request.getAskingShard()),
+              () -> caller.reply().writeMessage(EdgeCalls.encodeHalves(halves).build()));
         });
   }
 

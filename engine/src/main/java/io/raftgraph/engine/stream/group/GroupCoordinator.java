@@ -12,11 +12,15 @@ import io.raftgraph.engine.stream.StreamErrors;
 import io.raftgraph.engine.stream.StreamSettings;
 import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.engine.wire.SystemKeys;
+import io.raftgraph.engine.wire.proto.FencedGroupChange;
+import io.raftgraph.engine.wire.proto.JoinReply;
+import io.raftgraph.engine.wire.proto.JoinRequest;
 import io.raftgraph.graph.state.SystemValue;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.JoinGroupRequest;
 import io.raftgraph.protocol.v1.JoinGroupResponse;
+import io.raftgraph.protocol.v1.LeaveGroupRequest;
 import io.raftgraph.protocol.v1.ListGroupsResponse;
 import io.raftgraph.protocol.v1.SubscribeRequest;
 import io.raftgraph.protocol.wire.WireReader;
@@ -75,12 +79,19 @@ public final class GroupCoordinator {
 
   public static void install(EngineLoop loop, Replicas replicas) {
     GroupCoordinator coordinator = new GroupCoordinator(loop);
-    LeaderCommand.register(replicas, MessageType.JOIN_GROUP, coordinator::joinGroup);
+    LeaderCommand.register(
+        replicas,
+        MessageType.JOIN_GROUP,
+        (replica, body, reply) ->
+            reply.writeMessage(
+                coordinator.joinGroup(replica, body.readMessage(JoinRequest.parser()))));
     LeaderCommand.register(
         replicas,
         MessageType.LEAVE_GROUP,
-        (replica, request, _) ->
-            coordinator.removeMember(replica, request.readString(), request.readString()));
+        (replica, body, _) -> {
+          LeaveGroupRequest request = body.readMessage(LeaveGroupRequest.parser());
+          coordinator.removeMember(replica, request.getGroup(), request.getMemberId());
+        });
     LeaderCommand.register(
         replicas,
         MessageType.GET_GROUP,
@@ -95,8 +106,10 @@ public final class GroupCoordinator {
     LeaderCommand.register(
         replicas,
         MessageType.DELETE_GROUP,
-        (replica, request, _) ->
-            coordinator.deleteGroup(replica, request.readString(), request.readVarint()));
+        (replica, body, _) -> {
+          FencedGroupChange request = body.readMessage(FencedGroupChange.parser());
+          coordinator.deleteGroup(replica, request.getGroup(), request.getGeneration());
+        });
     loop.scheduleRepeating(
         TimeUnit.MILLISECONDS.toNanos(coordinator.getHeartbeatIntervalMs()),
         () -> coordinator.expireSessions(replicas.get(loop.getTopology().getMetadataShard())));
@@ -130,9 +143,9 @@ public final class GroupCoordinator {
    * Replies true and the response; or false and a start, if the caller must resolve that on every
    * shard and repeat the request with that start and its tokens appended.
    */
-  private void joinGroup(Replica replica, WireReader input, WireWriter reply) {
-    JoinGroupRequest request = input.readMessage(JoinGroupRequest.parser());
-    SubscribeRequest start = input.readMessage(SubscribeRequest.parser());
+  private JoinReply joinGroup(Replica replica, JoinRequest join) {
+    JoinGroupRequest request = join.getRequest();
+    SubscribeRequest start = join.getRequestedStart();
     String tokensKey = SystemKeys.GROUP_START_TOKENS_PREFIX + request.getGroup();
     GroupState state = findGroup(replica, request.getGroup());
     GroupFilter filter = request.hasFilter() ? GroupFilter.fromMessage(request.getFilter()) : null;
@@ -149,9 +162,9 @@ public final class GroupCoordinator {
     } else if (excludeBlockedMember(replica, state, request)
         || state.mustReleaseFormerShards(request.getMemberId(), request.getAppliedGeneration())) {
       state = requireNonNull(findGroup(replica, request.getGroup()));
-      reply.writeBoolean(true);
-      reply.writeRaw(createJoinResponse(state, request.getMemberId(), true).toByteArray());
-      return;
+      return JoinReply.newBuilder()
+          .setResponse(createJoinResponse(state, request.getMemberId(), true))
+          .build();
     } else {
       // Release 0.1.0 stored no start tokens. A time gives the same position later.
       needsTokens =
@@ -159,12 +172,12 @@ public final class GroupCoordinator {
               && replica.getEvaluator().getSystemValue(tokensKey) == null;
     }
     if (needsTokens) {
-      if (!input.hasRemaining()
-          || !input.readMessage(SubscribeRequest.parser()).equals(state.getStart())) {
-        reply.writeBoolean(false).writeMessage(state.getStart());
-        return;
+      if (!join.hasStartTokens() || !join.getStartTokens().getStart().equals(state.getStart())) {
+        return JoinReply.newBuilder().setUnresolvedStart(state.getStart()).build();
       }
-      replica.getEvaluator().setSystemValue(tokensKey, input.readBytes());
+      replica
+          .getEvaluator()
+          .setSystemValue(tokensKey, join.getStartTokens().getTokens().toByteArray());
     }
     long previousGeneration = state.getGeneration();
     state.addMember(request.getMemberId(), request.getAppliedGeneration());
@@ -184,8 +197,9 @@ public final class GroupCoordinator {
     boolean isRebalancing =
         state.isRebalancing() || hasSilentOwner(state, sessions, request.getMemberId());
     clearSilence(replica, request.getGroup(), request.getMemberId());
-    reply.writeBoolean(true);
-    reply.writeRaw(createJoinResponse(state, request.getMemberId(), isRebalancing).toByteArray());
+    return JoinReply.newBuilder()
+        .setResponse(createJoinResponse(state, request.getMemberId(), isRebalancing))
+        .build();
   }
 
   /**
@@ -275,7 +289,7 @@ public final class GroupCoordinator {
         .forEach(
             (group, members) ->
                 response.addGroupsBuilder().setGroup(group).setMemberCount(members.size()));
-    reply.writeRaw(response.build().toByteArray());
+    reply.writeMessage(response.build());
   }
 
   /** Starts a generation without owners, whose number then fences every former owner. */
@@ -317,11 +331,12 @@ public final class GroupCoordinator {
   }
 
   /** Replaces the filter unless a member has joined since the fence, so an epoch has one filter. */
-  private static void setFilter(Replica replica, WireReader request, WireWriter reply) {
-    String group = request.readString();
+  private static void setFilter(Replica replica, WireReader body, WireWriter reply) {
+    FencedGroupChange request = body.readMessage(FencedGroupChange.parser());
+    String group = request.getGroup();
     GroupState state = getGroup(replica, group).state();
-    long fencedGeneration = request.readVarint();
-    GroupFilter filter = GroupFilter.readFrom(request);
+    long fencedGeneration = request.getGeneration();
+    GroupFilter filter = new GroupFilter(request.getFilter());
     if (!filter.equals(state.getFilter())) {
       if (state.getGeneration() != fencedGeneration) {
         throw createInUseError(group);

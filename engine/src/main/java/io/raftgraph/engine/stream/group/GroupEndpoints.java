@@ -1,5 +1,6 @@
 package io.raftgraph.engine.stream.group;
 
+import com.google.protobuf.ByteString;
 import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.engine.retention.RetentionPolicies;
 import io.raftgraph.engine.runtime.Endpoints;
@@ -9,9 +10,12 @@ import io.raftgraph.engine.stream.CompletionCounter;
 import io.raftgraph.engine.stream.StreamCalls;
 import io.raftgraph.engine.stream.StreamErrors;
 import io.raftgraph.engine.stream.position.GroupPosition;
-import io.raftgraph.engine.stream.position.GroupPositions.Command;
 import io.raftgraph.engine.stream.snapshot.SnapshotPins;
 import io.raftgraph.engine.wire.MessageType;
+import io.raftgraph.engine.wire.proto.FencedGroupChange;
+import io.raftgraph.engine.wire.proto.JoinReply;
+import io.raftgraph.engine.wire.proto.JoinRequest;
+import io.raftgraph.engine.wire.proto.PositionCommand;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.ResumeToken;
 import io.raftgraph.protocol.v1.AcknowledgeRequest;
@@ -22,12 +26,12 @@ import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.JoinGroupRequest;
 import io.raftgraph.protocol.v1.LeaveGroupRequest;
 import io.raftgraph.protocol.v1.ListGroupsRequest;
+import io.raftgraph.protocol.v1.ListGroupsResponse;
 import io.raftgraph.protocol.v1.ReleaseSnapshotRequest;
 import io.raftgraph.protocol.v1.RenewSnapshotRequest;
 import io.raftgraph.protocol.v1.ResetGroupRequest;
 import io.raftgraph.protocol.v1.SubscribeRequest;
 import io.raftgraph.protocol.v1.UpdateGroupRequest;
-import io.raftgraph.protocol.wire.WireWriter;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -62,7 +66,14 @@ public final class GroupEndpoints {
         RenewSnapshotRequest.class, (_, context) -> context.respond(EMPTY_RESPONSE, 0, 0));
     endpoints.register(
         ListGroupsRequest.class,
-        (_, context) -> groups.forwardToCoordinator(MessageType.LIST_GROUPS, _ -> {}, context));
+        (_, context) ->
+            StreamCalls.callLeader(
+                loop,
+                loop.getTopology().getMetadataShard(),
+                MessageType.LIST_GROUPS,
+                _ -> {},
+                reply -> context.respond(reply.readMessage(ListGroupsResponse.parser())),
+                context::fail));
     endpoints.register(DescribeGroupRequest.class, groups::describeGroup);
     endpoints.register(ResetGroupRequest.class, groups::resetGroup);
     endpoints.register(UpdateGroupRequest.class, groups::updateGroup);
@@ -91,16 +102,13 @@ public final class GroupEndpoints {
     StreamErrors.checkName("member_id", request.getMemberId());
     SubscribeRequest start =
         createStart(request.getFromValue(), request.hasFromTimeMs(), request.getFromTimeMs());
-    sendJoin(request, start, _ -> {}, context);
+    sendJoin(
+        JoinRequest.newBuilder().setRequest(request).setRequestedStart(start).build(), context);
   }
 
-  private void sendJoin(
-      JoinGroupRequest request,
-      SubscribeRequest requestedStart,
-      Consumer<WireWriter> startTokens,
-      RequestContext context) {
-    Runnable forwardJoin = () -> forwardJoin(request, requestedStart, startTokens, context);
-    if (request.getAppliedGeneration() == 0) {
+  private void sendJoin(JoinRequest join, RequestContext context) {
+    Runnable forwardJoin = () -> forwardJoin(join, context);
+    if (join.getRequest().getAppliedGeneration() == 0) {
       // An abandoned first join could create a deleted group again, with its former start.
       Endpoints.deferCommand(loop, context, forwardJoin);
     } else {
@@ -108,34 +116,29 @@ public final class GroupEndpoints {
     }
   }
 
-  private void forwardJoin(
-      JoinGroupRequest request,
-      SubscribeRequest requestedStart,
-      Consumer<WireWriter> startTokens,
-      RequestContext context) {
+  private void forwardJoin(JoinRequest join, RequestContext context) {
     StreamCalls.callLeader(
         loop,
         loop.getTopology().getMetadataShard(),
         MessageType.JOIN_GROUP,
-        output -> startTokens.accept(output.writeMessage(request).writeMessage(requestedStart)),
-        reply -> {
-          if (reply.readBoolean()) {
-            context.respond(reply.array(), reply.position(), reply.remaining());
+        output -> output.writeMessage(join),
+        body -> {
+          JoinReply reply = body.readMessage(JoinReply.parser());
+          if (reply.hasResponse()) {
+            context.respond(reply.getResponse());
             return;
           }
-          SubscribeRequest start = reply.readMessage(SubscribeRequest.parser());
+          SubscribeRequest start = reply.getUnresolvedStart();
           resolveTokens(
               listAllShards(),
               start,
-              tokens ->
-                  sendJoin(
-                      request,
-                      requestedStart,
-                      output ->
-                          output
-                              .writeMessage(start)
-                              .writeBytes(GroupDefinition.encodeTokens(tokens.values())),
-                      context),
+              tokens -> {
+                JoinRequest.Builder next = join.toBuilder();
+                next.getStartTokensBuilder()
+                    .setStart(start)
+                    .setTokens(ByteString.copyFrom(GroupDefinition.encodeTokens(tokens.values())));
+                sendJoin(next.build(), context);
+              },
               context);
         },
         context::fail);
@@ -144,10 +147,13 @@ public final class GroupEndpoints {
   private void leaveGroup(LeaveGroupRequest request, RequestContext context) {
     StreamErrors.checkName("group", request.getGroup());
     StreamErrors.checkName("member_id", request.getMemberId());
-    forwardToCoordinator(
+    StreamCalls.callLeader(
+        loop,
+        loop.getTopology().getMetadataShard(),
         MessageType.LEAVE_GROUP,
-        output -> output.writeString(request.getGroup()).writeString(request.getMemberId()),
-        context);
+        output -> output.writeMessage(request),
+        _ -> context.respond(EMPTY_RESPONSE, 0, 0),
+        context::fail);
   }
 
   private void acknowledge(AcknowledgeRequest request, RequestContext context) {
@@ -156,7 +162,8 @@ public final class GroupEndpoints {
     ResumeToken token = StreamErrors.decodeToken(request.getShard(), request.getToken());
     new GroupPositionCalls(
             loop, request.getGroup(), request.getShard(), request.getEpoch(), context::fail)
-        .sendToken(Command.ACKNOWLEDGE, token, _ -> context.respond(EMPTY_RESPONSE, 0, 0));
+        .sendToken(
+            PositionCommand.Kind.ACKNOWLEDGE, token, _ -> context.respond(EMPTY_RESPONSE, 0, 0));
   }
 
   private void releaseSnapshot(ReleaseSnapshotRequest request, RequestContext context) {
@@ -219,7 +226,13 @@ public final class GroupEndpoints {
                 loop,
                 loop.getTopology().getMetadataShard(),
                 MessageType.SET_GROUP_FILTER,
-                output -> filter.writeTo(output.writeString(group).writeVarint(epoch)),
+                output ->
+                    output.writeMessage(
+                        FencedGroupChange.newBuilder()
+                            .setGroup(group)
+                            .setGeneration(epoch)
+                            .setFilter(filter.message())
+                            .build()),
                 _ -> context.respond(EMPTY_RESPONSE, 0, 0),
                 onFailure);
     List<Integer> shards = listAllShards();
@@ -265,7 +278,7 @@ public final class GroupEndpoints {
             : () -> replaceFilter(group, fenced, filter, context, onFailure);
     long epoch = fenced.state().getGeneration();
     Runnable writeStarts =
-        () -> updateShards(group, epoch, Command.RESET, starts, onWritten, onFailure);
+        () -> updateShards(group, epoch, PositionCommand.Kind.RESET, starts, onWritten, onFailure);
     if (StartResolver.dependsOnCallTime(start)) {
       resolveTokens(
           shards,
@@ -311,7 +324,9 @@ public final class GroupEndpoints {
               loop,
               loop.getTopology().getMetadataShard(),
               MessageType.DELETE_GROUP,
-              output -> output.writeString(group).writeVarint(epoch),
+              output ->
+                  output.writeMessage(
+                      FencedGroupChange.newBuilder().setGroup(group).setGeneration(epoch).build()),
               _ -> deletePositions(group, epoch, () -> context.respond(EMPTY_RESPONSE, 0, 0)),
               context::fail);
         },
@@ -322,13 +337,13 @@ public final class GroupEndpoints {
   private void deletePositions(String group, long epoch, Runnable onDone) {
     Map<Integer, SubscribeRequest> arguments = new TreeMap<>();
     listAllShards().forEach(shard -> arguments.put(shard, SubscribeRequest.getDefaultInstance()));
-    updateShards(group, epoch, Command.DELETE, arguments, onDone, _ -> onDone.run());
+    updateShards(group, epoch, PositionCommand.Kind.DELETE, arguments, onDone, _ -> onDone.run());
   }
 
   private void updateShards(
       String group,
       long epoch,
-      Command command,
+      PositionCommand.Kind command,
       Map<Integer, SubscribeRequest> argumentsByShard,
       Runnable onDone,
       Consumer<ErrorDetail> onFailure) {
@@ -337,17 +352,6 @@ public final class GroupEndpoints {
         (shard, argument) ->
             new GroupPositionCalls(loop, group, shard, epoch, counter::fail)
                 .send(command, argument, _ -> counter.succeed()));
-  }
-
-  private void forwardToCoordinator(
-      MessageType type, Consumer<WireWriter> request, RequestContext context) {
-    StreamCalls.callLeader(
-        loop,
-        loop.getTopology().getMetadataShard(),
-        type,
-        request,
-        reply -> context.respond(reply.array(), reply.position(), reply.remaining()),
-        context::fail);
   }
 
   private List<Integer> listAllShards() {

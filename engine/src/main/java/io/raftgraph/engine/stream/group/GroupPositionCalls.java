@@ -8,6 +8,7 @@ import io.raftgraph.engine.stream.StreamErrors;
 import io.raftgraph.engine.stream.position.GroupPosition;
 import io.raftgraph.engine.stream.position.GroupPositions;
 import io.raftgraph.engine.wire.MessageType;
+import io.raftgraph.engine.wire.proto.PositionCommand;
 import io.raftgraph.protocol.ResumeToken;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.SubscribeRequest;
@@ -18,16 +19,14 @@ record GroupPositionCalls(
     EngineLoop loop, String group, int shard, long epoch, Consumer<ErrorDetail> onFailure) {
   /** Runs {@code command}, and passes the group's resulting position to {@code onDone}. */
   void send(
-      GroupPositions.Command command,
-      SubscribeRequest argument,
-      Consumer<SubscribeRequest> onDone) {
+      PositionCommand.Kind command, SubscribeRequest argument, Consumer<SubscribeRequest> onDone) {
     send(command, 0, 0, argument, onDone);
   }
 
   /** Takes ownership, and passes the group's position to {@code onDone}. */
   void claimPosition(GroupDefinition definition, Consumer<SubscribeRequest> onDone) {
     send(
-        GroupPositions.Command.CLAIM,
+        PositionCommand.Kind.CLAIM,
         definition.state().getCreatedGeneration(),
         requireNonNullElse(definition.state().getFilter(), GroupFilter.ALL).computeDigest(),
         definition.getStart(loop.getTopology().getClusterMap(), shard),
@@ -37,7 +36,7 @@ record GroupPositionCalls(
   /** Passes the group's position to {@code onDone}. */
   void readPosition(GroupDefinition definition, Consumer<SubscribeRequest> onDone) {
     send(
-        GroupPositions.Command.READ,
+        PositionCommand.Kind.READ,
         definition.state().getCreatedGeneration(),
         0,
         SubscribeRequest.getDefaultInstance(),
@@ -49,7 +48,7 @@ record GroupPositionCalls(
   }
 
   /** Runs {@code command} with {@code token}, and passes the resulting token to {@code onDone}. */
-  void sendToken(GroupPositions.Command command, ResumeToken token, Consumer<ResumeToken> onDone) {
+  void sendToken(PositionCommand.Kind command, ResumeToken token, Consumer<ResumeToken> onDone) {
     send(
         command,
         GroupPosition.createStart(token),
@@ -57,7 +56,7 @@ record GroupPositionCalls(
   }
 
   private void send(
-      GroupPositions.Command command,
+      PositionCommand.Kind command,
       long createdGeneration,
       long filterDigest,
       SubscribeRequest argument,
@@ -67,13 +66,15 @@ record GroupPositionCalls(
         shard,
         MessageType.UPDATE_GROUP_POSITION,
         output ->
-            output
-                .writeString(command.name())
-                .writeString(group)
-                .writeVarint(epoch)
-                .writeVarint(createdGeneration)
-                .writeLong(filterDigest)
-                .writeMessage(argument),
+            output.writeMessage(
+                PositionCommand.newBuilder()
+                    .setKind(command)
+                    .setGroup(group)
+                    .setEpoch(epoch)
+                    .setCreatedGeneration(createdGeneration)
+                    .setFilterDigest(filterDigest)
+                    .setArgument(argument)
+                    .build()),
         reply -> onDone.accept(reply.readMessage(SubscribeRequest.parser())),
         onFailure);
   }

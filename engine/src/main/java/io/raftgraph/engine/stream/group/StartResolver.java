@@ -5,8 +5,10 @@ import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.stream.SnapshotCursor;
 import io.raftgraph.engine.stream.StreamCalls;
 import io.raftgraph.engine.stream.StreamErrors;
-import io.raftgraph.engine.stream.position.GroupPositions;
 import io.raftgraph.engine.wire.MessageType;
+import io.raftgraph.engine.wire.proto.CreatePinRequest;
+import io.raftgraph.engine.wire.proto.GroupEpochReply;
+import io.raftgraph.engine.wire.proto.PositionCommand;
 import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.ResumeToken;
@@ -126,7 +128,9 @@ public record StartResolver(
         loop,
         shard,
         MessageType.CREATE_PIN,
-        output -> output.writeLong(pinId).writeBoolean(mustBeCurrent),
+        output ->
+            output.writeMessage(
+                CreatePinRequest.newBuilder().setPinId(pinId).setCurrent(mustBeCurrent).build()),
         _ ->
             StreamCalls.callLeader(
                 loop,
@@ -149,7 +153,7 @@ public record StartResolver(
     Consumer<ResumeToken> onSaved =
         token -> {
           if (token.isInSnapshot() && SnapshotCursor.decode(token).isAtStart()) {
-            calls.sendToken(GroupPositions.Command.BEGIN_RUN, token, onResolved);
+            calls.sendToken(PositionCommand.Kind.BEGIN_RUN, token, onResolved);
           } else {
             onResolved.accept(token);
           }
@@ -157,7 +161,7 @@ public record StartResolver(
     resolveStartField(
         position,
         position.getToken().isEmpty()
-            ? token -> calls.sendToken(GroupPositions.Command.INITIALIZE, token, onSaved)
+            ? token -> calls.sendToken(PositionCommand.Kind.INITIALIZE, token, onSaved)
             : onSaved);
   }
 
@@ -170,11 +174,11 @@ public record StartResolver(
     if (!claim.getToken().isEmpty()) {
       onResolved.accept(token);
     } else if (token.isInSnapshot()) {
-      createPositionCalls(claim).sendToken(GroupPositions.Command.BEGIN_RUN, token, onResolved);
+      createPositionCalls(claim).sendToken(PositionCommand.Kind.BEGIN_RUN, token, onResolved);
     } else {
       createPositionCalls(claim)
           .send(
-              GroupPositions.Command.VERIFY_CLAIM,
+              PositionCommand.Kind.VERIFY_CLAIM,
               SubscribeRequest.getDefaultInstance(),
               position ->
                   onResolved.accept(
@@ -190,11 +194,11 @@ public record StartResolver(
     callAnyReplica(
         MessageType.GET_GROUP_EPOCH,
         output -> output.writeString(claim.getGroup()),
-        reply -> {
-          long storedEpoch = reply.readVarint();
-          long filterDigest = reply.readLong();
+        body -> {
+          GroupEpochReply reply = body.readMessage(GroupEpochReply.parser());
+          long storedEpoch = reply.getEpoch();
           if (storedEpoch == claim.getEpoch()
-              && filterDigest == GroupFilter.fromRequest(claim).computeDigest()) {
+              && reply.getFilterDigest() == GroupFilter.fromRequest(claim).computeDigest()) {
             onAlreadyClaimed.run();
           } else if (storedEpoch > claim.getEpoch()) {
             onFailure.accept(StreamErrors.createFencedError(shard, claim.getEpoch()));
@@ -216,7 +220,7 @@ public record StartResolver(
         error ->
             createPositionCalls(claim)
                 .send(
-                    GroupPositions.Command.VERIFY_CLAIM,
+                    PositionCommand.Kind.VERIFY_CLAIM,
                     SubscribeRequest.getDefaultInstance(),
                     position -> {
                       // Release 0.1.0 stored LATEST, which only the group's start tokens resolve.

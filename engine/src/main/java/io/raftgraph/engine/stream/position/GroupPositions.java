@@ -9,10 +9,14 @@ import io.raftgraph.engine.stream.snapshot.SnapshotPin;
 import io.raftgraph.engine.stream.snapshot.SnapshotPins;
 import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.engine.wire.SystemKeys;
+import io.raftgraph.engine.wire.proto.GroupEpochReply;
+import io.raftgraph.engine.wire.proto.PositionCommand;
+import io.raftgraph.engine.wire.proto.PositionCommand.Kind;
 import io.raftgraph.graph.state.SystemValue;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.ResumeToken;
 import io.raftgraph.protocol.v1.SubscribeRequest;
+import io.raftgraph.protocol.wire.MalformedDataException;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.Set;
@@ -26,23 +30,6 @@ import org.jspecify.annotations.Nullable;
  * ignore one whose epoch is at most {@code GroupState.getCreatedGeneration}.
  */
 public final class GroupPositions {
-  public enum Command {
-    /** Only returns the position. */
-    READ,
-    /** Takes ownership. The argument is used if the group has no position yet. */
-    CLAIM,
-    /** Only returns the position, to its current owner. */
-    VERIFY_CLAIM,
-    /** Stores the current owner's token only if the position has none. */
-    INITIALIZE,
-    /** Returns the current owner's snapshot token in a new run. */
-    BEGIN_RUN,
-    /** Advances the position of the current owner. */
-    ACKNOWLEDGE,
-    RESET,
-    /** Frees the position of a deleted group. */
-    DELETE
-  }
 
   private GroupPositions() {}
 
@@ -59,7 +46,13 @@ public final class GroupPositions {
                   replica
                       .getState()
                       .getSystemValue(SystemKeys.GROUP_POSITION_PREFIX + request.readString()));
-          caller.reply().writeVarint(stored.getEpoch()).writeLong(stored.getFilterDigest());
+          caller
+              .reply()
+              .writeMessage(
+                  GroupEpochReply.newBuilder()
+                      .setEpoch(stored.getEpoch())
+                      .setFilterDigest(stored.getFilterDigest())
+                      .build());
         });
   }
 
@@ -77,29 +70,27 @@ public final class GroupPositions {
   }
 
   private static void executeCommand(
-      Replica replica, UptimeClock uptime, WireReader request, WireWriter reply) {
-    Command command = Command.valueOf(request.readString());
-    String key = SystemKeys.GROUP_POSITION_PREFIX + request.readString();
-    long epoch = request.readVarint();
-    long createdGeneration = request.readVarint();
-    long filterDigest = request.readLong();
-    SubscribeRequest argument = request.readMessage(SubscribeRequest.parser());
+      Replica replica, UptimeClock uptime, WireReader body, WireWriter reply) {
+    PositionCommand request = body.readMessage(PositionCommand.parser());
+    Kind command = request.getKind();
+    String key = SystemKeys.GROUP_POSITION_PREFIX + request.getGroup();
+    long epoch = request.getEpoch();
+    SubscribeRequest argument = request.getArgument();
     GroupPosition position = GroupPosition.decode(replica.getEvaluator().getSystemValue(key));
     Set<Long> pinIds = position.listPinIds();
-    if (position.getEpoch() <= createdGeneration) {
+    if (position.getEpoch() <= request.getCreatedGeneration()) {
       position = new GroupPosition();
     }
     position.advanceToPlan(replica.getLoop().getTopology().getClusterMap(), replica.getShard());
-    if (command == Command.READ) {
+    if (command == Kind.READ) {
       reply.writeMessage(position.getStart());
       return;
     }
-    if (command == Command.INITIALIZE || command == Command.BEGIN_RUN) {
+    if (command == Kind.INITIALIZE || command == Kind.BEGIN_RUN) {
       // The subscription has created this pin, and no member has its token yet.
       pinIds.add(SnapshotPin.getId(ResumeToken.decode(argument.getToken())));
     }
-    boolean beginsEpoch =
-        command == Command.CLAIM || command == Command.RESET || command == Command.DELETE;
+    boolean beginsEpoch = command == Kind.CLAIM || command == Kind.RESET || command == Kind.DELETE;
     if (beginsEpoch ? epoch < position.getEpoch() : epoch != position.getEpoch() || epoch == 0) {
       releaseUnusedPins(replica, uptime, pinIds, position);
       throw new RaftGraphException(StreamErrors.createFencedError(replica.getShard(), epoch));
@@ -110,15 +101,15 @@ public final class GroupPositions {
         reply.writeMessage(position.getStart());
         return;
       }
-      case CLAIM -> position.claim(epoch, filterDigest, argument);
+      case CLAIM -> position.claim(epoch, request.getFilterDigest(), argument);
       case INITIALIZE -> position.initialize(readToken(replica, argument));
       case BEGIN_RUN -> runStart = position.beginRun(readToken(replica, argument));
       case ACKNOWLEDGE -> position.acknowledge(readToken(replica, argument));
       case RESET, DELETE -> position.reset(epoch, argument);
+      case UNRECOGNIZED ->
+          throw new MalformedDataException("unknown position command " + request.getKindValue());
     }
-    replica
-        .getEvaluator()
-        .setSystemValue(key, command == Command.DELETE ? null : position.encode());
+    replica.getEvaluator().setSystemValue(key, command == Kind.DELETE ? null : position.encode());
     releaseUnusedPins(replica, uptime, pinIds, position);
     reply.writeMessage(
         runStart == null ? position.getStart() : GroupPosition.createStart(runStart));

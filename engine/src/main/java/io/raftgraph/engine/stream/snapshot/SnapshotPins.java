@@ -16,6 +16,7 @@ import io.raftgraph.engine.stream.StreamErrors;
 import io.raftgraph.engine.stream.StreamSettings;
 import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.engine.wire.SystemKeys;
+import io.raftgraph.engine.wire.proto.CreatePinRequest;
 import io.raftgraph.graph.state.SystemValue;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.ResumeToken;
@@ -68,8 +69,10 @@ public final class SnapshotPins {
     LeaderCommand.register(
         replicas,
         MessageType.CREATE_PIN,
-        (replica, request, _) ->
-            pins.createPin(replica, request.readLong(), request.readBoolean()));
+        (replica, body, _) -> {
+          CreatePinRequest request = body.readMessage(CreatePinRequest.parser());
+          pins.createPin(replica, request.getPinId(), request.getCurrent());
+        });
     LeaderCommand.register(
         replicas,
         MessageType.RELEASE_PIN,

@@ -9,8 +9,8 @@ import io.raftgraph.engine.stream.CompletionCounter;
 import io.raftgraph.engine.stream.StreamCalls;
 import io.raftgraph.engine.stream.StreamSettings;
 import io.raftgraph.engine.wire.MessageType;
+import io.raftgraph.engine.wire.proto.ReadPins;
 import io.raftgraph.protocol.ResumeToken;
-import io.raftgraph.protocol.wire.WireWriter;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -42,10 +42,11 @@ public final class SnapshotReads {
     replicas.registerCallHandler(
         MessageType.LIST_READ_PINS,
         (replica, caller, _) -> {
-          WireWriter reply = caller.reply();
+          ReadPins.Builder reply = ReadPins.newBuilder();
           lastReadNsByPin.keySet().stream()
               .filter(pin -> pin.shard() == replica.getShard())
-              .forEach(pin -> reply.writeLong(pin.pinId()));
+              .forEach(pin -> reply.addPinIds(pin.pinId()));
+          caller.reply().writeMessage(reply.build());
         });
     replicas.registerCallHandler(
         MessageType.RECORD_PIN_READ,
@@ -104,8 +105,8 @@ public final class SnapshotReads {
           ShardCall.of(
               _ -> {},
               reply -> {
-                while (reply.remaining() > 0) {
-                  keys.add(SnapshotPin.createKey(reply.readLong()));
+                for (long pinId : reply.readMessage(ReadPins.parser()).getPinIdsList()) {
+                  keys.add(SnapshotPin.createKey(pinId));
                 }
                 counter.succeed();
               },
