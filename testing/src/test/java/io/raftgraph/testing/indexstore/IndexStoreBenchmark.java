@@ -1,0 +1,219 @@
+package io.raftgraph.testing.indexstore;
+
+import static io.raftgraph.testing.indexstore.IndexPayments.SHARD_COUNT;
+
+import com.google.protobuf.TextFormat;
+import io.raftgraph.bench.workload.DataSet;
+import io.raftgraph.bench.workload.RiskCheck;
+import io.raftgraph.bench.workload.Variant;
+import io.raftgraph.bench.workload.VertexLabel;
+import io.raftgraph.bench.workload.Workload;
+import io.raftgraph.graph.log.EntryWriter;
+import io.raftgraph.graph.schema.IndexLayout;
+import io.raftgraph.graph.store.Slice;
+import io.raftgraph.index.LoadStatus;
+import io.raftgraph.index.PartLoader;
+import io.raftgraph.index.PartWriter;
+import io.raftgraph.index.TraversalIndex;
+import io.raftgraph.index.checkpoint.CheckpointLoader;
+import io.raftgraph.index.checkpoint.PartCheckpoint;
+import io.raftgraph.protocol.v1.Schema;
+import io.raftgraph.storage.file.ChecksummedFileWriter;
+import io.raftgraph.storage.file.LocalFileSystem;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+
+/**
+ * Measures the memory of a traversal index with the {@code production} workload, and the time of
+ * applies, checks and checkpoints on one thread. The arguments are a scratch directory, the scale, a
+ * seed, and optionally {@code paid} to index whole payments too.
+ */
+public final class IndexStoreBenchmark {
+  private static final String SCHEMA =
+      """
+      vertices {key: 'account' value {properties {key: 'risk' value: 'integer'}}}
+      edges {key: 'transfer' value {properties {key: 'amount' value: 'integer'}}}
+      edges {key: 'paid' value {properties {key: 'amount' value: 'integer'}
+        properties {key: 'channel' value: 'string'} properties {key: 'currency' value: 'string'}}}
+      traversal_index {
+        vertices {key: 'account' value {names: 'risk'}}
+        edges {key: 'transfer' value {directions: 'out' properties: 'amount'}}
+        edges {key: 'used' value {directions: ['out', 'in']}}
+        %s
+      }
+      """;
+  private static final String PAID =
+      """
+      vertices {key: 'card' value {}}
+      edges {key: 'paid' value {
+        directions: 'out' properties: ['amount', 'channel', 'currency'] whole_edges: true}}
+      """;
+
+  /** The payments of 3 ms at 60,000 a second; each shard gets one entry for them. */
+  private static final int BATCH_PAYMENT_COUNT = 180;
+
+  private static final int BATCHES_PER_MAINTENANCE = 32;
+  private static final int ROUND_BATCH_COUNT = 1500;
+  private static final int ROUND_COUNT = Integer.getInteger("rounds", 5);
+  private static final int CHECKPOINT_SHARD_COUNT = 6;
+
+  private final Workload workload;
+  private final IndexPayments payments;
+  private final TraversalIndex index;
+  private final PartWriter[] parts = new PartWriter[SHARD_COUNT];
+  private final IndexCheck check;
+  private int nextPayment;
+
+  private IndexStoreBenchmark(DataSet dataSet, IndexLayout layout) {
+    workload = new Workload(dataSet);
+    payments = new IndexPayments(dataSet, layout);
+    index = new TraversalIndex(layout, SHARD_COUNT, Long.MAX_VALUE);
+    check = new IndexCheck(index.createReader());
+    Arrays.setAll(parts, index::createPart);
+    IntStream.range(0, SHARD_COUNT)
+        .parallel()
+        .forEach(
+            shard -> {
+              payments.loadShard(shard, new PartLoader(parts[shard]));
+              parts[shard].publish(0, null);
+            });
+  }
+
+  public static void main(String[] arguments) throws IOException {
+    DataSet dataSet =
+        new DataSet(
+            Long.parseLong(arguments[2]), Double.parseDouble(arguments[1]), Variant.PRODUCTION);
+    Schema schema = TextFormat.parse(SCHEMA.formatted(arguments.length > 3 ? PAID : ""), Schema.class);
+    IndexStoreBenchmark benchmark = new IndexStoreBenchmark(dataSet, new IndexLayout(schema));
+    benchmark.printMemory("loaded");
+    for (int round = 0; round < ROUND_COUNT; round++) {
+      benchmark.runRound();
+    }
+    benchmark.printMemory("after " + benchmark.nextPayment + " payments");
+    for (int shard = 0; shard < CHECKPOINT_SHARD_COUNT; shard++) {
+      benchmark.reloadPart(Path.of(arguments[0]), shard);
+    }
+  }
+
+  private void printMemory(String phase) {
+    for (PartWriter part : parts) {
+      completeMaintenance(part);
+    }
+    long partBytes = Arrays.stream(parts).mapToLong(PartWriter::getMemoryBytes).sum();
+    long halfCount = Arrays.stream(parts).mapToLong(PartWriter::getHalfCount).sum();
+    System.out.printf(
+        "%s: %d MB; %d vertices at %.1f B in the dictionary; %d halves at %.1f B with the rows%n",
+        phase,
+        index.getMemoryBytes() / 1_000_000,
+        index.getVertexCount(),
+        (double) (index.getMemoryBytes() - partBytes) / (double) index.getVertexCount(),
+        halfCount,
+        (double) partBytes / (double) halfCount);
+  }
+
+  private void runRound() {
+    long changeCount = 0;
+    long applyNs = 0;
+    long checkNs = 0;
+    check.graphNs = 0;
+    check.edgeCount = 0;
+    for (int batch = 0; batch < ROUND_BATCH_COUNT; batch++) {
+      EntryWriter[] entries = createEntries();
+      long startNs = getCpuTimeNs();
+      for (int shard = 0; shard < SHARD_COUNT; shard++) {
+        if (entries[shard].changeCount() > 0) {
+          changeCount += entries[shard].changeCount();
+          parts[shard].applyEntry(entries[shard].array(), 0, entries[shard].size());
+          parts[shard].publish(nextPayment, null);
+        }
+        if (batch % BATCHES_PER_MAINTENANCE == 0) {
+          parts[shard].maintain(1000);
+        }
+      }
+      applyNs += getCpuTimeNs() - startNs;
+      checkNs += runChecks();
+      nextPayment += BATCH_PAYMENT_COUNT;
+    }
+    double checkCount = ROUND_BATCH_COUNT * BATCH_PAYMENT_COUNT;
+    System.out.printf(
+        "apply %.2f us per change; check %.2f us, of which %.2f us read %.0f edges; sum %d%n",
+        (double) applyNs / 1e3 / (double) changeCount,
+        (double) checkNs / 1e3 / checkCount,
+        (double) check.graphNs / 1e3 / checkCount,
+        (double) check.edgeCount / checkCount,
+        check.resultSum);
+  }
+
+  private EntryWriter[] createEntries() {
+    EntryWriter[] entries = new EntryWriter[SHARD_COUNT];
+    Arrays.setAll(entries, _ -> new EntryWriter().begin(0, nextPayment + 1L));
+    for (int payment = nextPayment; payment < nextPayment + BATCH_PAYMENT_COUNT; payment++) {
+      payments.createChanges(
+          workload.getWrite(payment),
+          change -> entries[IndexPayments.getShard(change.getOwner())].appendChange(change));
+    }
+    return entries;
+  }
+
+  private long runChecks() {
+    RiskCheck[] checks = new RiskCheck[BATCH_PAYMENT_COUNT];
+    Slice[] cards = new Slice[BATCH_PAYMENT_COUNT];
+    Slice[] accounts = new Slice[BATCH_PAYMENT_COUNT];
+    Arrays.setAll(checks, offset -> workload.getRiskCheck(nextPayment + offset));
+    Arrays.setAll(cards, offset -> payments.encodeVertex(VertexLabel.CARD, checks[offset].card()));
+    Arrays.setAll(
+        accounts, offset -> payments.encodeVertex(VertexLabel.ACCOUNT, checks[offset].account()));
+    long startNs = getCpuTimeNs();
+    for (int offset = 0; offset < BATCH_PAYMENT_COUNT; offset++) {
+      check.runCheck(checks[offset], cards[offset], accounts[offset]);
+    }
+    return getCpuTimeNs() - startNs;
+  }
+
+  private void reloadPart(Path directory, int shard) throws IOException {
+    LocalFileSystem files = new LocalFileSystem(directory);
+    long startNs = getCpuTimeNs();
+    try (PartCheckpoint checkpoint = new PartCheckpoint(index, shard);
+        ChecksummedFileWriter output =
+            new ChecksummedFileWriter(files, "part", ChecksummedFileWriter.DEFAULT_CHUNK_SIZE)) {
+      checkpoint.writeHeader(output, new byte[0]);
+      checkpoint.writeRows(output, Integer.MAX_VALUE);
+      output.commit();
+    }
+    long writtenNs = getCpuTimeNs();
+    PartWriter part = index.createPart(shard);
+    try (CheckpointLoader loader = new CheckpointLoader(files, "part")) {
+      if (loader.loadRows(part, Integer.MAX_VALUE) != LoadStatus.COMPLETE) {
+        throw new IllegalStateException("the checkpoint was not loaded");
+      }
+    }
+    part.publish(0, null);
+    long loadedNs = getCpuTimeNs();
+    parts[shard].drop();
+    completeMaintenance(parts[shard]);
+    parts[shard] = part;
+    double halfCount = (double) part.getHalfCount();
+    System.out.printf(
+        "per half: checkpoint %.1f B, write %.0f ns, load %.0f ns, drop %.0f ns%n",
+        (double) Files.size(directory.resolve("part")) / halfCount,
+        (double) (writtenNs - startNs) / halfCount,
+        (double) (loadedNs - writtenNs) / halfCount,
+        (double) (getCpuTimeNs() - loadedNs) / halfCount);
+    files.delete("part");
+  }
+
+  private static void completeMaintenance(PartWriter part) {
+    boolean hasMoreWork = true;
+    while (hasMoreWork) {
+      hasMoreWork = part.maintain(1000);
+    }
+  }
+
+  private static long getCpuTimeNs() {
+    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+  }
+}
