@@ -113,7 +113,7 @@ final class ChangeApplier {
     if (removedRank != NO_RANK && removedRank < insertedRank) {
       insertedRank--;
     }
-    editor.editList(list, removedRank, inserted, insertedRank, storage.section.clear());
+    editor.editList(list, removedRank, inserted, insertedRank, storage.section);
     storage.putList(owner, sectionId);
     if (!isPut) {
       storage.records.retireVertex(neighbor);

@@ -1,17 +1,19 @@
 package io.raftgraph.index;
 
 import io.raftgraph.graph.schema.IndexLayout;
+import io.raftgraph.graph.schema.IndexedLabel;
+import io.raftgraph.graph.store.EdgeDirection;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.store.VertexIds;
 import io.raftgraph.index.dictionary.DictionaryCursor;
 import io.raftgraph.index.dictionary.VertexDictionary;
 import io.raftgraph.index.memory.Epochs;
-import io.raftgraph.index.memory.NativeBytes;
 import io.raftgraph.index.memory.PageTable;
 import io.raftgraph.index.memory.References;
+import io.raftgraph.index.record.RecordPrefetcher;
 import io.raftgraph.index.record.RecordTable;
+import io.raftgraph.index.record.VertexRecords;
 import io.raftgraph.protocol.wire.WireWriter;
-import org.agrona.UnsafeApi;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,9 +25,6 @@ import org.jspecify.annotations.Nullable;
 public final class IndexReader implements AutoCloseable {
   public static final int NO_VERTEX = VertexDictionary.NO_VERTEX;
 
-  /** The start of a record has its directory and its row. */
-  private static final int PREFETCHED_RECORD_BYTES = NativeBytes.CACHE_LINE_BYTES;
-
   final DictionaryCursor ids;
 
   private final TraversalIndex index;
@@ -36,14 +35,11 @@ public final class IndexReader implements AutoCloseable {
   /** By shard. */
   private final @Nullable PartState[] states;
 
+  private final RecordPrefetcher prefetcher = new RecordPrefetcher();
   private final WireWriter leftId = new WireWriter();
 
   /** Odd between {@link #begin} and {@link #end}. */
   private long readNumber;
-
-  /** Keeps the compiler from removing the loads of a prefetch. */
-  @SuppressWarnings("UnusedVariable")
-  private int loadedSum;
 
   IndexReader(TraversalIndex index, int scope) {
     this.index = index;
@@ -153,38 +149,25 @@ public final class IndexReader implements AutoCloseable {
 
   /** Loads the rows of {@code vertices} from {@code start} to before {@code end}, in parallel. */
   public void prefetchVertices(int[] vertices, int start, int end) {
-    checkOpen();
-    int sum = 0;
-    for (int position = start; position < end; position++) {
-      PartState state = findState(vertices[position]);
-      long head =
-          state == null
-              ? 0
-              : RecordTable.findHeadAddress(
-                  state.headPages(), dictionary.getIndex(vertices[position]));
-      sum += head == 0 ? 0 : UnsafeApi.getByte(head);
+    for (int position = start; position < end; position += RecordPrefetcher.BATCH_SIZE) {
+      addPrefetchBatch(vertices, position, end);
+      prefetcher.loadRows();
     }
-    for (int position = start; position < end; position++) {
-      long record =
-          findState(vertices[position]) == null ? References.NULL : findRecord(vertices[position]);
-      if (record != References.NULL) {
-        sum +=
-            NativeBytes.loadCacheLines(
-                References.getAddress(record),
-                Math.min(References.getSize(record), PREFETCHED_RECORD_BYTES));
-      }
+  }
+
+  /** Like {@link #prefetchVertices}, and also loads the newest edges of one list of each vertex. */
+  public void prefetchLists(
+      int[] vertices, int start, int end, IndexedLabel label, EdgeDirection direction) {
+    for (int position = start; position < end; position += RecordPrefetcher.BATCH_SIZE) {
+      addPrefetchBatch(vertices, position, end);
+      prefetcher.loadLists(VertexRecords.getListSection(label, direction));
     }
-    loadedSum += sum;
   }
 
   /** Loads the labels and keys of {@code vertices} from {@code start} to before {@code end}. */
   public void prefetchKeys(int[] vertices, int start, int end) {
     checkOpen();
-    for (int position = start; position < end; position++) {
-      if (vertices[position] != NO_VERTEX) {
-        ids.prefetchKey(vertices[position]);
-      }
-    }
+    ids.prefetchKeys(vertices, start, end);
   }
 
   @Override
@@ -214,8 +197,17 @@ public final class IndexReader implements AutoCloseable {
     return RecordTable.findRecord(state.headPages(), dictionary.getIndex(vertex), state.version());
   }
 
-  private @Nullable PartState findState(int vertex) {
-    return vertex == NO_VERTEX ? null : states[getShard(vertex)];
+  private void addPrefetchBatch(int[] vertices, int start, int end) {
+    checkOpen();
+    for (int position = start;
+        position < Math.min(end, start + RecordPrefetcher.BATCH_SIZE);
+        position++) {
+      int vertex = vertices[position];
+      PartState state = vertex < 0 ? null : states[getShard(vertex)];
+      if (state != null) {
+        prefetcher.addVertex(state.headPages(), dictionary.getIndex(vertex));
+      }
+    }
   }
 
   private PartState getState(int shard) {

@@ -13,7 +13,6 @@ import io.raftgraph.index.list.Columns;
 import io.raftgraph.index.list.ListCursor;
 import io.raftgraph.index.record.StoredProperties;
 import io.raftgraph.index.record.VertexRecords;
-import io.raftgraph.protocol.PropertyType;
 import io.raftgraph.protocol.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +26,7 @@ public final class IndexedEdgeCursor extends IndexedElement {
   private final Slice entries = new Slice();
 
   private @Nullable IndexedLabel label;
+  private int integerMask;
   private long readNumber = -1;
   private long fromMs;
   private long timestampMs;
@@ -61,6 +61,7 @@ public final class IndexedEdgeCursor extends IndexedElement {
         VertexRecords.findSection(record, VertexRecords.getListSection(edgeLabel, direction)),
         VertexRecords.getColumnCount(edgeLabel));
     label = edgeLabel;
+    integerMask = edgeLabel.getIntegerMask();
     readNumber = reader.getReadNumber();
     isOpenAtLeaf = false;
     fromMs = windowFromMs;
@@ -131,6 +132,7 @@ public final class IndexedEdgeCursor extends IndexedElement {
       isOpenAtLeaf = true;
       list.openLeafAt(position, VertexRecords.getColumnCount(edgeLabel));
       label = edgeLabel;
+      integerMask = edgeLabel.getIntegerMask();
       readNumber = reader.getReadNumber();
     }
     list.moveToPosition(position);
@@ -161,8 +163,7 @@ public final class IndexedEdgeCursor extends IndexedElement {
 
   /** Returns whether {@link #getInteger} has the value. If not, it may be absent or of any type. */
   public boolean hasInteger(int propertyIndex) {
-    return getStoredLabel().getPropertyType(propertyIndex) == PropertyType.INTEGER
-        && isColumnFilled(propertyIndex);
+    return ((integerMask & ~list.getEmptyMask()) & (1 << propertyIndex)) != 0;
   }
 
   public long getInteger(int propertyIndex) {
@@ -209,6 +210,6 @@ public final class IndexedEdgeCursor extends IndexedElement {
   }
 
   private boolean isColumnFilled(int propertyIndex) {
-    return (list.getValue(Columns.EMPTY_MASK) & (1L << propertyIndex)) == 0;
+    return (list.getEmptyMask() & (1 << propertyIndex)) == 0;
   }
 }

@@ -42,12 +42,12 @@ public abstract sealed class IndexedElement implements SizedPropertySource
     int propertyIndex = label.findProperty(name);
     return propertyIndex >= 0
         ? findProperty(propertyIndex, result)
-        : label.isWhole() && findEntry(StoredProperties.UNLISTED_MARKER, name, result);
+        : label.isWhole() && findUnlistedEntry(name, result);
   }
 
   /** Like {@link #findProperty(Slice, PropertyReader)}, for a listed property of the label. */
   public final boolean findProperty(int propertyIndex, PropertyReader result) {
-    return readColumn(propertyIndex, result) || findEntry(propertyIndex, null, result);
+    return readColumn(propertyIndex, result) || findListedEntry(propertyIndex, result);
   }
 
   /** Appends the properties that {@code nameFilter} accepts, or all, as a {@code PropertyMap}. */
@@ -59,9 +59,13 @@ public abstract sealed class IndexedElement implements SizedPropertySource
     Slice entries = readEntries();
     byte[] array = entries.array();
     int nextColumn = 0;
-    for (int offset = entries.offset(); offset < entries.end(); offset = message.end()) {
+    for (int offset = entries.offset(); offset < entries.end(); offset = skipEntry(array, offset)) {
       int marker = Byte.toUnsignedInt(array[offset]);
-      value.moveToMessage(Varints.wrapDelimited(array, offset + 1, message));
+      if (marker == StoredProperties.UNLISTED_MARKER) {
+        value.moveToMessage(Varints.wrapDelimited(array, offset + 1, message));
+      } else {
+        value.readValueField(array, offset + 1);
+      }
       Slice name =
           marker == StoredProperties.UNLISTED_MARKER ? value.name() : label.getPropertyName(marker);
       while (nextColumn < label.getPropertyCount()
@@ -83,19 +87,37 @@ public abstract sealed class IndexedElement implements SizedPropertySource
     return properties.wrap(propertiesBuffer);
   }
 
-  private boolean findEntry(int marker, @Nullable Slice name, PropertyReader result) {
+  private boolean findListedEntry(int propertyIndex, PropertyReader result) {
     Slice entries = readEntries();
     byte[] array = entries.array();
-    for (int offset = entries.offset(); offset < entries.end(); offset = message.end()) {
-      Varints.wrapDelimited(array, offset + 1, message);
-      if (Byte.toUnsignedInt(array[offset]) == marker) {
-        result.moveToMessage(message);
-        if (name == null || result.name().equals(name)) {
-          return true;
-        }
+    for (int offset = entries.offset(); offset < entries.end(); offset = skipEntry(array, offset)) {
+      if (array[offset] == propertyIndex) {
+        result.readValueField(array, offset + 1);
+        return true;
       }
     }
     return false;
+  }
+
+  private boolean findUnlistedEntry(Slice name, PropertyReader result) {
+    Slice entries = readEntries();
+    byte[] array = entries.array();
+    for (int offset = entries.offset(); offset < entries.end(); offset = skipEntry(array, offset)) {
+      if (Byte.toUnsignedInt(array[offset]) == StoredProperties.UNLISTED_MARKER
+          && result
+              .moveToMessage(Varints.wrapDelimited(array, offset + 1, message))
+              .name()
+              .equals(name)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static int skipEntry(byte[] array, int offset) {
+    return Byte.toUnsignedInt(array[offset]) == StoredProperties.UNLISTED_MARKER
+        ? Varints.skipDelimited(array, offset + 1)
+        : PropertyReader.skipValueField(array, offset + 1);
   }
 
   private void writeColumn(

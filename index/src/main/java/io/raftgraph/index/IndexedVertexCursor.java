@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** A reusable cursor that looks up the rows of vertices. Slices are valid until it moves. */
 public final class IndexedVertexCursor extends IndexedElement {
   private final IndexReader reader;
+  private final IndexedLabel[] labels;
   private final WireWriter row = new WireWriter();
   private final Slice bytes = new Slice();
   private int vertex = IndexReader.NO_VERTEX;
@@ -21,6 +22,7 @@ public final class IndexedVertexCursor extends IndexedElement {
 
   public IndexedVertexCursor(IndexReader reader) {
     this.reader = reader;
+    labels = reader.getLayout().getVertexLabels().toArray(IndexedLabel[]::new);
   }
 
   /**
@@ -29,14 +31,14 @@ public final class IndexedVertexCursor extends IndexedElement {
   public boolean find(int vertexId) {
     vertex = vertexId;
     long record = reader.findRecord(vertexId);
+    int length = VertexRecords.getRowLength(record);
     row.clear();
-    if (VertexRecords.searchSection(record, VertexRecords.ROW_SECTION) < 0) {
+    if (length == 0) {
       label = null;
       return false;
     }
-    NativeBytes.appendRange(
-        VertexRecords.getSectionAddress(record, 0), VertexRecords.getSectionLength(record, 0), row);
-    label = reader.getLayout().getVertexLabels().get(row.array()[0]);
+    NativeBytes.appendRange(VertexRecords.getSectionAddress(record, 0), length, row);
+    label = labels[row.array()[0]];
     return true;
   }
 

@@ -18,6 +18,9 @@ public final class PartWriter implements AutoCloseable {
   /** With each applied change, so that reclaiming outpaces retiring without a long pause. */
   private static final int RECLAIMED_COUNT_PER_CHANGE = 32;
 
+  /** Lets a full index shrink after deletes. */
+  private static final int MIN_COMPACTED_BYTES = 1 << 20;
+
   final TraversalIndex index;
   final PartStorage storage;
 
@@ -33,6 +36,7 @@ public final class PartWriter implements AutoCloseable {
   /** Whether heap buffers may hold deleted data. */
   private boolean hasDeleted;
 
+  private boolean hasCompactionPermit;
   private boolean isClosed;
 
   PartWriter(TraversalIndex index, int shard) {
@@ -140,7 +144,7 @@ public final class PartWriter implements AutoCloseable {
         storage.guard.exit();
       }
     } else if (loader == null && publishedState != null) {
-      hasMoreWork |= compactor.compactRecords(workLimit);
+      hasMoreWork |= compactRecords(workLimit);
     }
     hasMoreWork |= storage.dictionary.reclaimMemory(workLimit);
     if (hasDeleted && !hasMoreWork && loader == null) {
@@ -207,6 +211,29 @@ public final class PartWriter implements AutoCloseable {
     return loader == candidate && !isClosed;
   }
 
+  /** Returns whether more can be done at once. */
+  private boolean compactRecords(int workLimit) {
+    if (!hasCompactionPermit) {
+      if (!compactor.needsSweep() || !index.compactionPermit.tryAcquire()) {
+        return false;
+      }
+      hasCompactionPermit = true;
+      long freeBytes = index.getMemoryLimitBytes() - index.getMemoryBytes();
+      compactor.beginSweep(Math.max(freeBytes / 2, MIN_COMPACTED_BYTES));
+    }
+    if (!compactor.continueSweep(workLimit)) {
+      releaseCompactionPermit();
+    }
+    return true;
+  }
+
+  private void releaseCompactionPermit() {
+    if (hasCompactionPermit) {
+      hasCompactionPermit = false;
+      index.compactionPermit.release();
+    }
+  }
+
   private boolean isIndexedHalf() {
     IndexedLabel label = storage.layout.findEdgeLabel(decoder.edgeLabel());
     return label != null && label.hasDirection(decoder.change().getDirection());
@@ -222,6 +249,7 @@ public final class PartWriter implements AutoCloseable {
   }
 
   private void withdrawState() {
+    releaseCompactionPermit();
     if (publishedState != null) {
       index.publishedStates.compareAndSet(storage.shard, publishedState, null);
     }

@@ -7,6 +7,7 @@ import io.raftgraph.index.memory.MemoryAccount;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,9 @@ public final class TraversalIndex implements AutoCloseable {
 
   /** Those that still have memory. */
   final List<PartWriter> writers = new CopyOnWriteArrayList<>();
+
+  /** Held by the one part that is being compacted, because it needs memory for two copies. */
+  final Semaphore compactionPermit = new Semaphore(1);
 
   private final IndexLayout layout;
   private final long memoryLimitBytes;

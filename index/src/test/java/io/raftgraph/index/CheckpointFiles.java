@@ -24,7 +24,7 @@ final class CheckpointFiles {
   }
 
   /** Loads and publishes {@code part}. */
-  static void loadPart(PartWriter part, FileSystem files) {
+  static void loadPart(PartWriter part, FileSystem files, Object attachment) {
     try (CheckpointLoader loader = new CheckpointLoader(files, PATH)) {
       LoadStatus status = LoadStatus.IN_PROGRESS;
       while (status == LoadStatus.IN_PROGRESS) {
@@ -33,7 +33,7 @@ final class CheckpointFiles {
       if (status != LoadStatus.COMPLETE) {
         throw new IllegalStateException("the load ended with " + status);
       }
-      part.publish(loader.getAppliedIndex(), null);
+      part.publish(loader.getAppliedIndex(), attachment);
     }
   }
 }

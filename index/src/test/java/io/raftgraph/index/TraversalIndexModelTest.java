@@ -143,7 +143,7 @@ final class TraversalIndexModelTest {
           oldPart.maintain(1000);
         });
     parts.set(shard, index.createPart(shard));
-    CheckpointFiles.loadPart(parts.get(shard), files);
+    CheckpointFiles.loadPart(parts.get(shard), files, null);
     dropPart(oldPart);
     laterEntries.forEach(parts.get(shard)::applyEntry);
     parts.get(shard).publish(0, null);

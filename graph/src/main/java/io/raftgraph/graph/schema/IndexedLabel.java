@@ -18,6 +18,7 @@ public final class IndexedLabel {
   private final Slice[] propertyNames;
   private final PropertyType[] propertyTypes;
   private final NameTable<Integer> propertyIndexes;
+  private final int integerMask;
 
   IndexedLabel(
       int ordinal,
@@ -37,6 +38,11 @@ public final class IndexedLabel {
       indexesByName.put(propertyName.toUtf8String(), indexesByName.size());
     }
     propertyIndexes = new NameTable<>(indexesByName);
+    int mask = 0;
+    for (int index = 0; index < propertyTypes.length; index++) {
+      mask |= propertyTypes[index] == PropertyType.INTEGER ? 1 << index : 0;
+    }
+    integerMask = mask;
   }
 
   /** Returns the index of this label among the layout's vertex labels, or its edge labels. */
@@ -65,6 +71,11 @@ public final class IndexedLabel {
   public int findProperty(Slice propertyName) {
     Integer index = propertyIndexes.find(propertyName);
     return index == null ? -1 : index;
+  }
+
+  /** Returns a bit for each listed property of the type {@code integer}, by its index. */
+  public int getIntegerMask() {
+    return integerMask;
   }
 
   public Slice getPropertyName(int propertyIndex) {

@@ -101,6 +101,16 @@ public final class KeyCodec {
     return result.wrap(buffer.array(), 0, decodeKey(array, offset, buffer.array(), 0));
   }
 
+  /**
+   * Appends the key that is stored at {@code offset} as the protobuf field {@code fieldNumber}. The
+   * array must have {@link ShortRanges#MAX_BYTES} after the key.
+   */
+  public static void writeKeyField(byte[] array, int offset, int fieldNumber, WireWriter output) {
+    int target = Varints.reserveField(output, fieldNumber, getLength(array, offset));
+    output.reserve(ShortRanges.MAX_BYTES);
+    output.truncate(decodeKey(array, offset, output.array(), target));
+  }
+
   /** Returns the offset after the key that is stored at {@code offset}. */
   public static int skipKey(byte[] array, int offset) {
     int header = array[offset] & 0xFF;

@@ -116,6 +116,16 @@ public final class PropertyReader {
     return valueFieldNumber;
   }
 
+  /** Sets only the value, to the field at {@code offset}. */
+  public void readValueField(byte[] array, int offset) {
+    readValue(array[offset], array, offset + 1);
+  }
+
+  /** Returns the offset after the value field of a {@code Property} at {@code offset}. */
+  public static int skipValueField(byte[] array, int offset) {
+    return PropertyCodec.skipValue(array[offset], array, offset + 1);
+  }
+
   /** Sets only the value, so that {@link #name} and {@link #encoded} may be of another property. */
   void readValue(int tag, byte[] array, int offset) {
     valueFieldNumber = WireFormat.getTagFieldNumber(tag);

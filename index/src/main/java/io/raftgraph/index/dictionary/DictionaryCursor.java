@@ -3,10 +3,13 @@ package io.raftgraph.index.dictionary;
 import static io.raftgraph.index.dictionary.VertexDictionary.NO_VERTEX;
 
 import io.raftgraph.graph.store.KeyCodec;
+import io.raftgraph.graph.store.ShortRanges;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.store.Varints;
 import io.raftgraph.graph.store.VertexIds;
+import io.raftgraph.index.memory.NativeBytes;
 import io.raftgraph.protocol.ShardRouting;
+import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.Arrays;
 import org.agrona.UnsafeApi;
@@ -24,10 +27,17 @@ public final class DictionaryCursor {
   /** {@link KeyCodec} reads whole words after the end of a key. */
   private static final int READ_PADDING_BYTES = 2 * Long.BYTES;
 
+  private static final int PREFETCHED_KEY_COUNT = 64;
+
   private final VertexDictionary dictionary;
   private final WireWriter storedId = new WireWriter();
   private final WireWriter keyBuffer = new WireWriter();
   private final WireWriter idBuffer = new WireWriter();
+
+  /** By shard: the slot pages when this cursor last needed more. Pages never move. */
+  private final long[][] slotPages;
+
+  private final long[] lines = new long[2 * PREFETCHED_KEY_COUNT];
   private final Slice label = new Slice();
   private final Slice key = new Slice();
   private final Slice id = new Slice();
@@ -38,6 +48,7 @@ public final class DictionaryCursor {
 
   public DictionaryCursor(VertexDictionary dictionary) {
     this.dictionary = dictionary;
+    slotPages = new long[dictionary.shards.length][0];
   }
 
   public static long hashVertex(Slice encodedId) {
@@ -85,7 +96,7 @@ public final class DictionaryCursor {
   }
 
   /** Returns what {@link #findVertex} probably returns, without reading the vertex's slot. */
-  public int guessVertex(long hash) {
+  private int guessVertex(long hash) {
     int index = dictionary.shards[getShard(hash)].guessIndex((int) hash);
     return index == DictionaryShard.ABSENT
         ? NO_VERTEX
@@ -93,8 +104,23 @@ public final class DictionaryCursor {
   }
 
   public void prefetchKey(int vertex) {
-    long slot = getSlots(vertex).getAddress(dictionary.getIndex(vertex));
+    long slot = getSlotAddress(vertex);
     loadedSum += UnsafeApi.getByte(slot) + UnsafeApi.getByte(slot + KeySlots.SLOT_BYTES - 1);
+  }
+
+  /** Loads the slots of {@code vertices}, in parallel. Skips negative ids. */
+  public void prefetchKeys(int[] vertices, int start, int end) {
+    for (int position = start; position < end; ) {
+      int count = 0;
+      for (; position < end && count < lines.length; position++) {
+        if (vertices[position] >= 0) {
+          long slot = getSlotAddress(vertices[position]);
+          lines[count++] = slot;
+          lines[count++] = slot + KeySlots.SLOT_BYTES - 1;
+        }
+      }
+      loadedSum += NativeBytes.loadAddresses(lines, count);
+    }
   }
 
   public Slice getLabel(int vertex) {
@@ -110,7 +136,15 @@ public final class DictionaryCursor {
   /** Appends the encoded {@code VertexId}. */
   public void writeEncodedId(int vertex, WireWriter output) {
     readStoredId(vertex);
-    VertexIds.write(decodeLabel(), decodeKey(), output);
+    if (getSymbol() == LabelTable.INLINE_SYMBOL) {
+      VertexIds.write(decodeLabel(), decodeKey(), output);
+      return;
+    }
+    Slice field = dictionary.labels.getEntry(getSymbol()).field();
+    int offset = output.reserve(field.length() + READ_PADDING_BYTES);
+    output.truncate(
+        ShortRanges.appendRange(field.array(), 0, field.length(), output.array(), offset));
+    KeyCodec.writeKeyField(storedId.array(), 1, VertexId.KEY_FIELD_NUMBER, output);
   }
 
   public Slice getEncodedId(int vertex) {
@@ -139,8 +173,15 @@ public final class DictionaryCursor {
     return ShardRouting.getShard(hash, dictionary.shards.length);
   }
 
-  private KeySlots getSlots(int vertex) {
-    return dictionary.shards[dictionary.getShard(vertex)].slots;
+  private long getSlotAddress(int vertex) {
+    int shard = dictionary.getShard(vertex);
+    int index = dictionary.getIndex(vertex);
+    long[] pages = slotPages[shard];
+    if (!KeySlots.containsIndex(pages, index)) {
+      pages = dictionary.shards[shard].slots.pages.getPages();
+      slotPages[shard] = pages;
+    }
+    return KeySlots.getAddress(pages, index);
   }
 
   private void encodeStoredId(Slice encodedId, boolean internsLabel) {
@@ -153,13 +194,18 @@ public final class DictionaryCursor {
       label.writeDelimited(storedId);
     }
     KeyCodec.encodeKey(VertexIds.getKey(encodedId, key), storedId);
-    while (storedId.size() < KeySlots.INLINE_BYTES) {
-      storedId.writeByte(0);
+    int size = storedId.size();
+    if (size < KeySlots.INLINE_BYTES) {
+      storedId.reserve(KeySlots.SLOT_BYTES);
+      for (int offset = size; offset < KeySlots.INLINE_BYTES; offset += Long.BYTES) {
+        ShortRanges.setLong(storedId.array(), offset, 0);
+      }
+      storedId.truncate(KeySlots.INLINE_BYTES);
     }
   }
 
   private void readStoredId(int vertex) {
-    getSlots(vertex).readStoredId(dictionary.getIndex(vertex), storedId);
+    KeySlots.readStoredId(getSlotAddress(vertex), storedId);
     storedId.reserve(READ_PADDING_BYTES);
   }
 
@@ -174,7 +220,7 @@ public final class DictionaryCursor {
   private Slice decodeLabel() {
     return getSymbol() == LabelTable.INLINE_SYMBOL
         ? Varints.wrapDelimited(storedId.array(), 1, label)
-        : label.wrap(dictionary.labels.getLabel(getSymbol()));
+        : label.wrap(dictionary.labels.getEntry(getSymbol()).label());
   }
 
   private Slice decodeKey() {

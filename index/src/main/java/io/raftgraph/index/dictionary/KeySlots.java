@@ -33,7 +33,7 @@ final class KeySlots {
   private static final int REFERENCE_OFFSET = Long.BYTES;
   private static final int NO_INDEX = -1;
 
-  private final PageTable pages;
+  final PageTable pages;
   private final ObjectArena longIds;
   private final int maxSlotCount;
   private int slotCount;
@@ -48,7 +48,15 @@ final class KeySlots {
   }
 
   long getAddress(int index) {
-    return pages.getPages()[index / SLOTS_PER_PAGE] + (long) (index % SLOTS_PER_PAGE) * SLOT_BYTES;
+    return getAddress(pages.getPages(), index);
+  }
+
+  static boolean containsIndex(long[] pageAddresses, int index) {
+    return index / SLOTS_PER_PAGE < pageAddresses.length;
+  }
+
+  static long getAddress(long[] pageAddresses, int index) {
+    return pageAddresses[index / SLOTS_PER_PAGE] + (long) (index % SLOTS_PER_PAGE) * SLOT_BYTES;
   }
 
   long getCountAddress(int index) {
@@ -76,9 +84,8 @@ final class KeySlots {
     return true;
   }
 
-  /** Replaces the content of {@code output} by the stored id, which may have padding. */
-  void readStoredId(int index, WireWriter output) {
-    long slot = getAddress(index);
+  /** Replaces the content of {@code output} by the stored id in {@code slot}, perhaps padded. */
+  static void readStoredId(long slot, WireWriter output) {
     output.clear();
     if (hasOverflow(slot)) {
       NativeBytes.appendRange(
@@ -86,8 +93,9 @@ final class KeySlots {
       return;
     }
     output.reserve(SLOT_BYTES);
+    byte[] target = output.array();
     for (int offset = 0; offset < SLOT_BYTES; offset += Long.BYTES) {
-      ShortRanges.setLong(output.array(), offset, UnsafeApi.getLong(slot + offset));
+      ShortRanges.setLong(target, offset, UnsafeApi.getLong(slot + offset));
     }
   }
 

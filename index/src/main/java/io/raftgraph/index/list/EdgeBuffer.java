@@ -7,7 +7,6 @@ import static io.raftgraph.index.list.Columns.TIMESTAMP;
 import com.google.protobuf.CodedOutputStream;
 import io.raftgraph.graph.store.ShortRanges;
 import io.raftgraph.graph.store.Slice;
-import io.raftgraph.index.memory.NativeBytes;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.Arrays;
 
@@ -64,7 +63,7 @@ public final class EdgeBuffer {
   }
 
   /** Points {@code result} at the tails of all edges. */
-  public Slice getTails(Slice result) {
+  Slice getTails(Slice result) {
     return result.wrap(tails);
   }
 
@@ -79,25 +78,22 @@ public final class EdgeBuffer {
     return tails.size() + 3 * edgeCount * columnCount;
   }
 
+  /** Returns the first {@code length} bytes of the tail at {@code offset}, at most a word. */
+  long readTailWord(int offset, int length) {
+    tails.truncate(tails.reserve(Long.BYTES));
+    return ShortRanges.getLong(tails.array(), offset) & LeafReader.getByteMask(length);
+  }
+
   void appendLeaf(long address) {
-    leaf.wrap(address, columnCount);
-    int count = leaf.getEdgeCount();
-    ensureCapacity(edgeCount + count);
-    long[] target = values;
-    int offset = edgeCount * columnCount;
-    int tailBytes = 0;
-    for (int index = 0; index < count; index++, offset += columnCount) {
-      int tailLength = leaf.getTailLength(index);
-      tailBytes += tailLength;
-      target[offset + NEIGHBOR] = leaf.getNeighbor(index);
-      target[offset + TIMESTAMP] = leaf.getTimestampMs(index);
-      target[offset + TAIL_LENGTH] = tailLength;
-      for (int column = Columns.EMPTY_MASK; column < columnCount; column++) {
-        target[offset + column] = leaf.getValue(index, column);
+    leaf.wrapLeaf(address, columnCount);
+    ensureCapacity(edgeCount + leaf.getLeafEdgeCount());
+    for (int index = 0; index < leaf.getLeafEdgeCount(); index++, edgeCount++) {
+      leaf.moveToRow(index);
+      for (int column = 0; column < columnCount; column++) {
+        setValue(edgeCount, column, leaf.getValue(column) + leaf.getMinimum(column));
       }
+      leaf.appendTail(tails);
     }
-    edgeCount += count;
-    NativeBytes.appendRange(leaf.getTailAddress(0), tailBytes, tails);
   }
 
   /** Inserts the only edge of {@code source} before the edge {@code index}. */
@@ -147,11 +143,16 @@ public final class EdgeBuffer {
       widths[column] = (Long.SIZE + 7 - Long.numberOfLeadingZeros(usedBits)) / Byte.SIZE;
       rowBytes += widths[column];
     }
-    widths[NEIGHBOR] = Integer.BYTES;
-    for (int column = TIMESTAMP; column < columnCount; column += 2) {
+    int tailOffset = sumTailLengths(0, start);
+    int prefixLength = findPrefixLength(start, end, tailOffset, minTailLength);
+    // The neighbor's width is constant, so its bits hold the length of the prefix.
+    widths[NEIGHBOR] = prefixLength;
+    for (int column = 0; column < columnCount; column += 2) {
       output.writeByte(widths[column] | (column + 1 < columnCount ? widths[column + 1] << 4 : 0));
     }
     output.writeVarint(CodedOutputStream.encodeZigZag64(minTimestampMs)).writeVarint(minTailLength);
+    output.writeRaw(tails.array(), tailOffset, prefixLength);
+    widths[NEIGHBOR] = Integer.BYTES;
     // Each value is written as a word, whose high bytes the next value overwrites.
     int position = output.reserve((end - start) * rowBytes + Long.BYTES);
     byte[] bytes = output.array();
@@ -163,7 +164,26 @@ public final class EdgeBuffer {
       }
     }
     output.truncate(position);
-    output.writeRaw(tails.array(), sumTailLengths(0, start), sumTailLengths(start, end));
+    for (int index = start; index < end; index++) {
+      int length = (int) getValue(index, TAIL_LENGTH);
+      output.writeRaw(tails.array(), tailOffset + prefixLength, length - prefixLength);
+      tailOffset += length;
+    }
+  }
+
+  /** Returns the number of bytes with which the tails from {@code firstOffset} on all start. */
+  private int findPrefixLength(int start, int end, int firstOffset, long minTailLength) {
+    if (end - start == 1) {
+      return 0;
+    }
+    long firstWord = readTailWord(firstOffset, LeafReader.MAX_PREFIX_LENGTH);
+    long differentBits = 0;
+    int offset = firstOffset;
+    for (int index = start; index < end; index++) {
+      differentBits |= firstWord ^ ShortRanges.getLong(tails.array(), offset);
+      offset += (int) getValue(index, TAIL_LENGTH);
+    }
+    return (int) Math.min(minTailLength, Long.numberOfTrailingZeros(differentBits) / Byte.SIZE);
   }
 
   private static long getMinimum(int column, long minTimestampMs, long minTailLength) {

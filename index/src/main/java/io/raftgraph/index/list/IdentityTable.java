@@ -120,7 +120,7 @@ public final class IdentityTable {
 
   private void freeSlots(long address, int capacity) {
     if (capacity > 0) {
-      account.freeBlock(address, (long) capacity * SLOT_BYTES);
+      account.freeBlock(address);
     }
   }
 

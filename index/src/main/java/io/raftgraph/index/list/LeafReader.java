@@ -1,146 +1,221 @@
 package io.raftgraph.index.list;
 
+import static io.raftgraph.index.list.Columns.EMPTY_MASK;
 import static io.raftgraph.index.list.Columns.TAIL_LENGTH;
 import static io.raftgraph.index.list.Columns.TIMESTAMP;
 
 import com.google.protobuf.CodedInputStream;
-import io.raftgraph.graph.schema.IndexLayout;
+import io.raftgraph.graph.store.ShortRanges;
+import io.raftgraph.index.memory.NativeBytes;
+import io.raftgraph.protocol.wire.WireWriter;
 import org.agrona.UnsafeApi;
 
 /**
- * A reusable view of a leaf in native memory.
+ * A reusable view of a leaf in native memory, and of one current edge.
  *
  * <pre>
- * leaf   = edgeCount:u8 widths minTimestamp:zigzag varint minTailLength:varint row* tail*
- * widths = 4 bits for each column after the neighbor: its bytes in a row, from 0 to 8
- * row    = neighbor:i32 and the other {@link Columns}; timestamp and tail length less their minimum
+ * leaf  = edgeCount:u8 sizes minTimestamp:zigzag varint minTailLength:varint prefix row* suffix*
+ * sizes = 4 bits for the length of the prefix, and for the bytes of each column after the neighbor
+ * row   = neighbor:i32 and the other {@link Columns}; timestamp and tail length less their minimum
  * </pre>
  *
- * So a filter or a sum reads only rows, and a column whose values are all 0 takes no memory.
+ * An edge's tail is the prefix followed by its suffix. So a filter or a sum reads only rows, and a
+ * column whose values are all 0 takes no memory.
  */
-final class LeafReader {
-  private static final int MAX_COLUMN_COUNT =
-      Columns.FIRST_PROPERTY + IndexLayout.MAX_PROPERTY_COUNT;
+public sealed class LeafReader permits ListCursor {
+  static final int MAX_PREFIX_LENGTH = Long.BYTES;
 
-  /** By width. */
-  private static final long[] MASKS = new long[Long.BYTES + 1];
-
-  static {
-    for (int width = 1; width <= Long.BYTES; width++) {
-      MASKS[width] = -1L >>> (Long.SIZE - Byte.SIZE * width);
-    }
-  }
-
-  /** By column. */
-  private final int[] offsets = new int[MAX_COLUMN_COUNT];
-
-  private final long[] masks = new long[MAX_COLUMN_COUNT];
+  /** For each column in turn: its offset in a row, and the mask of its bytes. */
+  private long[] columns = new long[0];
 
   private long leafAddress;
   private int edgeCount;
   private int rowBytes;
   private long rows;
   private long minTimestampMs;
-  private long timestampMask;
   private int minTailLength;
+  private int prefixLength;
+
+  // Copies from the array, for the columns that each step of a scan reads.
+  private long timestampMask;
+  private long emptyMaskOffset;
+  private long emptyMaskMask;
+
+  private int rowIndex;
+  private long row;
 
   /** The end of the varint that was read last. */
   private long position;
 
-  /** The tail at {@link #tailAddress} belongs to this edge. */
-  private int tailIndex;
+  /** The suffix at {@link #suffixAddress} belongs to this edge. */
+  private int suffixIndex;
 
-  private long tailAddress;
+  private long suffixAddress;
 
-  void wrap(long address, int columnCount) {
-    leafAddress = address;
-    edgeCount = Byte.toUnsignedInt(UnsafeApi.getByte(address));
-    int offset = Integer.BYTES;
-    for (int column = TIMESTAMP; column < columnCount; column++) {
-      int nibble = column - TIMESTAMP;
-      int width = (UnsafeApi.getByte(address + 1 + (nibble >>> 1)) >>> (4 * (nibble & 1))) & 0xF;
-      offsets[column] = width == 0 ? 0 : offset;
-      masks[column] = MASKS[width];
-      offset += width;
-    }
-    masks[Columns.NEIGHBOR] = MASKS[Integer.BYTES];
-    timestampMask = masks[TIMESTAMP];
-    rowBytes = offset;
-    position = address + 1 + columnCount / 2;
-    minTimestampMs = CodedInputStream.decodeZigZag64(readVarint());
-    minTailLength = (int) readVarint();
-    rows = position;
-    tailIndex = Integer.MAX_VALUE;
+  LeafReader() {}
+
+  /** Returns a mask of the low {@code byteCount} bytes of a word. */
+  static long getByteMask(int byteCount) {
+    return ~(-1L << (4 * byteCount) << (4 * byteCount));
   }
 
-  long getAddress() {
-    return leafAddress;
+  public final int getNeighbor() {
+    return UnsafeApi.getInt(row);
   }
 
-  int getEdgeCount() {
-    return edgeCount;
+  public final long getTimestampMs() {
+    return minTimestampMs + (UnsafeApi.getLong(row + Integer.BYTES) & timestampMask);
   }
 
-  long getRowsAddress() {
-    return rows;
+  public final int getEmptyMask() {
+    return (int) (UnsafeApi.getLong(row + emptyMaskOffset) & emptyMaskMask);
   }
 
-  int getRowsLength() {
-    return edgeCount * rowBytes;
-  }
-
-  int getNeighbor(int index) {
-    return UnsafeApi.getInt(getRowAddress(index));
-  }
-
-  long getTimestampMs(int index) {
-    return minTimestampMs
-        + (UnsafeApi.getLong(getRowAddress(index) + Integer.BYTES) & timestampMask);
-  }
-
-  int getTailLength(int index) {
-    return minTailLength + (int) getValue(index, TAIL_LENGTH);
+  public final int getTailLength() {
+    return minTailLength + (int) getValue(TAIL_LENGTH);
   }
 
   /** Returns the stored value, which for the timestamp and the tail length lacks the minimum. */
-  long getValue(int index, int column) {
-    return UnsafeApi.getLong(getRowAddress(index) + offsets[column]) & masks[column];
+  public final long getValue(int column) {
+    return readValue(row, column);
   }
 
-  /** Accepts {@code edgeCount} too. Ascending indexes take constant time each. */
-  long getTailAddress(int index) {
-    if (masks[TAIL_LENGTH] == 0) {
-      return getRowAddress(edgeCount) + (long) index * minTailLength;
+  final void wrapLeaf(long address, int columnCount) {
+    if (columns.length < 2 * columnCount) {
+      columns = new long[2 * columnCount];
     }
-    if (index < tailIndex) {
-      tailIndex = 0;
-      tailAddress = getRowAddress(edgeCount);
+    long[] descriptors = columns;
+    descriptors[2 * Columns.NEIGHBOR + 1] = getByteMask(Integer.BYTES);
+    int offset = Integer.BYTES;
+    for (int column = TIMESTAMP; column < columnCount; column++) {
+      int width = (UnsafeApi.getByte(address + 1 + (column >>> 1)) >>> (4 * (column & 1))) & 0xF;
+      descriptors[2 * column] = offset;
+      descriptors[2 * column + 1] = getByteMask(width);
+      offset += width;
     }
-    while (tailIndex < index) {
-      tailAddress += getTailLength(tailIndex++);
-    }
-    return tailAddress;
+    timestampMask = descriptors[2 * TIMESTAMP + 1];
+    emptyMaskOffset = descriptors[2 * EMPTY_MASK];
+    emptyMaskMask = descriptors[2 * EMPTY_MASK + 1];
+    rowBytes = offset;
+    leafAddress = address;
+    edgeCount = UnsafeApi.getByte(address);
+    prefixLength = UnsafeApi.getByte(address + 1) & 0xF;
+    position = address + 1 + ((columnCount + 1) >>> 1);
+    minTimestampMs = CodedInputStream.decodeZigZag64(readVarint());
+    minTailLength = (int) readVarint();
+    rows = position + prefixLength;
+    suffixIndex = Integer.MAX_VALUE;
   }
 
-  /** Returns the number of edges that are newer than {@code timestampMs}. */
-  int countNewerEdges(long timestampMs) {
+  final void moveToRow(int index) {
+    rowIndex = index;
+    row = getRowAddress(index);
+  }
+
+  final int getRowIndex() {
+    return rowIndex;
+  }
+
+  final long getLeafAddress() {
+    return leafAddress;
+  }
+
+  final int getLeafEdgeCount() {
+    return edgeCount;
+  }
+
+  final int getRowBytes() {
+    return rowBytes;
+  }
+
+  /** Accepts the number of edges too. */
+  final long getRowAddress(int index) {
+    return rows + (long) index * rowBytes;
+  }
+
+  final int getColumnOffset(int column) {
+    return (int) columns[2 * column];
+  }
+
+  final long getColumnMask(int column) {
+    return columns[2 * column + 1];
+  }
+
+  /** Returns what is added to the stored values of {@code column}. */
+  final long getMinimum(int column) {
+    if (column == TIMESTAMP) {
+      return minTimestampMs;
+    }
+    return column == TAIL_LENGTH ? minTailLength : 0;
+  }
+
+  final int getPrefixLength() {
+    return prefixLength;
+  }
+
+  final long getPrefix() {
+    return UnsafeApi.getLong(rows - prefixLength) & getByteMask(prefixLength);
+  }
+
+  /** Accepts the number of edges too. Ascending indexes take constant time each. */
+  final long getSuffixAddress(int index) {
+    int minLength = minTailLength - prefixLength;
+    if (getColumnMask(TAIL_LENGTH) == 0) {
+      return getRowAddress(edgeCount) + (long) index * minLength;
+    }
+    if (index < suffixIndex) {
+      suffixIndex = 0;
+      suffixAddress = getRowAddress(edgeCount);
+    }
+    while (suffixIndex < index) {
+      suffixAddress += minLength + readValue(getRowAddress(suffixIndex++), TAIL_LENGTH);
+    }
+    return suffixAddress;
+  }
+
+  /** Appends the tail of the current edge. */
+  final void appendTail(WireWriter output) {
+    int offset = output.reserve(Long.BYTES);
+    ShortRanges.setLong(output.array(), offset, getPrefix());
+    output.truncate(offset + prefixLength);
+    NativeBytes.appendRange(getSuffixAddress(rowIndex), getTailLength() - prefixLength, output);
+  }
+
+  /** Returns the number of this leaf's edges that are newer than {@code timestampMs}. */
+  final int countNewerRows(long timestampMs) {
     int index = 0;
-    while (index < edgeCount && getTimestampMs(index) > timestampMs) {
+    for (long address = rows + Integer.BYTES;
+        index < edgeCount
+            && minTimestampMs + (UnsafeApi.getLong(address) & timestampMask) > timestampMs;
+        address += rowBytes) {
       index++;
     }
     return index;
   }
 
-  private long getRowAddress(int index) {
-    return rows + (long) index * rowBytes;
+  /** Returns the index of the first edge from {@code start} on with {@code neighbor}, or -1. */
+  final int findNeighborRow(int neighbor, int start) {
+    long address = getRowAddress(start);
+    for (int index = start; index < edgeCount; index++, address += rowBytes) {
+      if (UnsafeApi.getInt(address) == neighbor) {
+        return index;
+      }
+    }
+    return -1;
+  }
+
+  private long readValue(long rowAddress, int column) {
+    return UnsafeApi.getLong(rowAddress + columns[2 * column]) & columns[2 * column + 1];
   }
 
   private long readVarint() {
+    long address = position;
     long value = 0;
     for (int shift = 0; ; shift += 7) {
-      int next = UnsafeApi.getByte(position++);
+      int next = UnsafeApi.getByte(address++);
       value |= (long) (next & 0x7F) << shift;
       if (next >= 0) {
+        position = address;
         return value;
       }
     }

@@ -12,11 +12,10 @@ import io.raftgraph.protocol.wire.WireWriter;
 import java.util.Arrays;
 
 /** A reusable cursor that reads the edges of one stored list by their rank. */
-public final class ListCursor {
+public final class ListCursor extends LeafReader {
   /** {@link KeyCodec} reads whole words after the end of a key. */
   private static final int READ_PADDING_BYTES = 2 * Long.BYTES;
 
-  private final LeafReader leaf = new LeafReader();
   private final WireWriter tailBuffer = new WireWriter(0);
   private final WireWriter keyBuffer = new WireWriter(0);
   private final Slice tail = new Slice();
@@ -30,13 +29,10 @@ public final class ListCursor {
 
   private int height;
 
-  /** The ranks of the edges of {@link #leaf}. */
+  /** The ranks of the edges of the open leaf. */
   private int leafStart;
 
   private int leafEnd;
-
-  /** The index of the current edge in {@link #leaf}. */
-  private int index;
 
   /** The rank of the edge whose tail is in {@link #tail}, or -1. */
   private int tailRank;
@@ -57,7 +53,7 @@ public final class ListCursor {
       return;
     }
     if (!ListFormat.isTree(list)) {
-      leaf.wrap(list, columnCount);
+      wrapLeaf(list, columnCount);
       leafEnd = degree;
     } else if (ListFormat.getHeight(list) == 0) {
       openLeaf(ListFormat.getRoot(list), 0);
@@ -76,30 +72,30 @@ public final class ListCursor {
     if (rank < leafStart || rank >= leafEnd) {
       descendToRank(rank);
     }
-    index = rank - leafStart;
+    moveToRow(rank - leafStart);
   }
 
   /** Returns the address of the current edge's leaf and the edge's index in it. */
   public long getPosition() {
-    return (leaf.getAddress() << Byte.SIZE) | index;
+    return (getLeafAddress() << Byte.SIZE) | getRowIndex();
   }
 
   /** Returns whether {@code position} is in the leaf that this cursor has read last. */
   public boolean isInLeaf(long position) {
-    return position >>> Byte.SIZE == leaf.getAddress();
+    return position >>> Byte.SIZE == getLeafAddress();
   }
 
   /** Opens the leaf of {@code position} as if it were the whole list. */
   public void openLeafAt(long position, int listColumnCount) {
     open(0, listColumnCount);
-    leaf.wrap(position >>> Byte.SIZE, listColumnCount);
-    leafEnd = leaf.getEdgeCount();
+    wrapLeaf(position >>> Byte.SIZE, listColumnCount);
+    leafEnd = getLeafEdgeCount();
     degree = leafEnd;
   }
 
   /** Requires {@link #isInLeaf}. */
   public void moveToPosition(long position) {
-    index = Byte.toUnsignedInt((byte) position);
+    moveToRow(Byte.toUnsignedInt((byte) position));
   }
 
   /** Returns the number of edges that are newer than {@code timestampMs}. Moves this cursor. */
@@ -107,7 +103,7 @@ public final class ListCursor {
     if (root != References.NULL) {
       descendToTimestamp(timestampMs);
     }
-    return degree == 0 ? 0 : leafStart + leaf.countNewerEdges(timestampMs);
+    return degree == 0 ? 0 : leafStart + countNewerRows(timestampMs);
   }
 
   /** Returns the number of edges at or after {@code timestampMs}. Moves this cursor. */
@@ -150,8 +146,11 @@ public final class ListCursor {
   public int scanForEdge(int neighbor, Slice edgeKey) {
     for (int rank = 0; rank < degree; rank = leafEnd) {
       moveTo(rank);
-      for (; index < leafEnd - leafStart; index++) {
-        if (getNeighbor() == neighbor && getKey().equals(edgeKey)) {
+      for (int index = findNeighborRow(neighbor, 0);
+          index >= 0;
+          index = findNeighborRow(neighbor, index + 1)) {
+        moveToRow(index);
+        if (getKey().equals(edgeKey)) {
           return leafStart + index;
         }
       }
@@ -159,31 +158,14 @@ public final class ListCursor {
     return -1;
   }
 
-  public int getNeighbor() {
-    return leaf.getNeighbor(index);
-  }
-
-  public long getTimestampMs() {
-    return leaf.getTimestampMs(index);
-  }
-
-  /** {@code column} is {@link Columns#EMPTY_MASK} or that of a property. */
-  public long getValue(int column) {
-    return leaf.getValue(index, column);
-  }
-
-  public int getTailLength() {
-    return leaf.getTailLength(index);
-  }
-
   /** Returns a copy of the current edge's tail, which starts with its stored key. */
   public Slice getTail() {
-    if (tailRank != leafStart + index) {
+    if (tailRank != leafStart + getRowIndex()) {
       int length = getTailLength();
-      NativeBytes.appendRange(leaf.getTailAddress(index), length, tailBuffer.clear());
+      appendTail(tailBuffer.clear());
       tailBuffer.reserve(READ_PADDING_BYTES);
       tail.wrap(tailBuffer.array(), 0, length);
-      tailRank = leafStart + index;
+      tailRank = leafStart + getRowIndex();
     }
     return tail;
   }
@@ -234,9 +216,9 @@ public final class ListCursor {
   }
 
   private void openLeaf(long reference, int start) {
-    leaf.wrap(References.getAddress(reference), columnCount);
+    wrapLeaf(References.getAddress(reference), columnCount);
     leafStart = start;
-    leafEnd = start + leaf.getEdgeCount();
-    loadedSum += NativeBytes.loadCacheLines(leaf.getRowsAddress(), leaf.getRowsLength());
+    leafEnd = start + getLeafEdgeCount();
+    loadedSum += NativeBytes.loadCacheLines(getRowAddress(0), getLeafEdgeCount() * getRowBytes());
   }
 }

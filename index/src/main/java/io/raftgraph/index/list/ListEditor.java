@@ -5,6 +5,7 @@ import static io.raftgraph.index.list.ListFormat.ENTRY_BYTES;
 import io.raftgraph.index.memory.ObjectArena;
 import io.raftgraph.index.memory.References;
 import io.raftgraph.protocol.wire.WireWriter;
+import java.util.Arrays;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,9 @@ public final class ListEditor {
 
   private final TreeWriter tree;
   private final LongConsumer retirer;
+  private final LeafSplicer splicer = new LeafSplicer();
+  private final WireWriter splicedLeaf = new WireWriter();
+  private final ObjectArena arena;
   private final EdgeBuffer edges = new EdgeBuffer();
 
   private int columnCount;
@@ -29,11 +33,12 @@ public final class ListEditor {
   /** {@code retirer} gets each node that the new version does not share. */
   public ListEditor(ObjectArena arena, LongConsumer retirer) {
     tree = new TreeWriter(arena);
+    this.arena = arena;
     this.retirer = retirer;
   }
 
   /**
-   * Appends the edited list to {@code output}, or nothing if it is empty.
+   * Replaces the content of {@code output} by the edited list, which has no bytes if it is empty.
    *
    * @param list the address of the stored list, or 0
    * @param removedRank the edge to remove, or {@link #NO_RANK}
@@ -43,6 +48,7 @@ public final class ListEditor {
   public void editList(
       long list, int removedRank, EdgeBuffer inserted, int insertedRank, WireWriter output) {
     columnCount = inserted.getColumnCount();
+    output.clear();
     boolean hasInsertion = inserted.getEdgeCount() > 0;
     if (list != 0 && ListFormat.isTree(list)) {
       root = ListFormat.getRoot(list);
@@ -56,7 +62,18 @@ public final class ListEditor {
       if (removedRank != NO_RANK) {
         editTree(hasInsertion && insertedRank <= removedRank ? removedRank + 1 : removedRank, null);
       }
+    } else if (list != 0
+        && splicer.trySplice(
+            list,
+            columnCount,
+            removedRank,
+            hasInsertion ? inserted : null,
+            insertedRank,
+            ListFormat.MAX_INLINE_BYTES,
+            output)) {
+      return;
     } else {
+      output.clear();
       edges.reset(columnCount);
       if (list != 0) {
         edges.appendLeaf(list);
@@ -82,6 +99,7 @@ public final class ListEditor {
   public void clearBuffers() {
     edges.clearBuffers();
     tree.clearBuffers();
+    Arrays.fill(splicedLeaf.array(), (byte) 0);
   }
 
   /** Inserts an edge at {@code rank}, or removes that edge if {@code inserted} is null. */
@@ -108,17 +126,31 @@ public final class ListEditor {
   /** Appends the nodes that replace {@code node} to their level. */
   private void editNode(long node, int nodeHeight, int rank, @Nullable EdgeBuffer inserted) {
     if (nodeHeight == 0) {
-      edges.reset(columnCount).appendLeaf(References.getAddress(node));
-      if (inserted == null) {
-        edges.removeEdge(rank);
-      } else {
-        edges.insertEdge(rank, inserted);
-      }
-      tree.storeLeaves(edges, 0, edges.getEdgeCount());
+      editLeaf(References.getAddress(node), rank, inserted);
     } else {
       editInnerNode(node, nodeHeight, rank, inserted);
     }
     retirer.accept(node);
+  }
+
+  private void editLeaf(long leaf, int index, @Nullable EdgeBuffer inserted) {
+    int removedIndex = inserted == null ? index : NO_RANK;
+    if (splicer.trySplice(
+        leaf, columnCount, removedIndex, inserted, index, ListFormat.MAX_LEAF_BYTES, splicedLeaf)) {
+      tree.getLevel(0)
+          .addEntry(
+              arena.storeObject(splicedLeaf),
+              splicer.getNewestTimestampMs(splicedLeaf),
+              splicedLeaf.array()[0]);
+      return;
+    }
+    edges.reset(columnCount).appendLeaf(leaf);
+    if (inserted == null) {
+      edges.removeEdge(index);
+    } else {
+      edges.insertEdge(index, inserted);
+    }
+    tree.storeLeaves(edges, 0, edges.getEdgeCount());
   }
 
   private void editInnerNode(long node, int nodeHeight, int rank, @Nullable EdgeBuffer inserted) {

@@ -64,7 +64,7 @@ public final class ListFormat {
     writeTree(root, getHeight(tree), getDegree(tree), hasIdentities(tree), output);
   }
 
-  static int getHeight(long tree) {
+  public static int getHeight(long tree) {
     return UnsafeApi.getByte(tree + HEIGHT_OFFSET);
   }
 
@@ -79,7 +79,7 @@ public final class ListFormat {
   }
 
   /** Compaction replaces a child in place, by an equal copy. */
-  static long getChild(long entry) {
+  public static long getChild(long entry) {
     return UnsafeApi.getLongAcquire(null, entry);
   }
 

@@ -1,14 +1,19 @@
 package io.raftgraph.index.memory;
 
+import static java.util.Comparator.comparingInt;
+
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import org.agrona.UnsafeApi;
-import org.agrona.collections.Long2LongHashMap;
-import org.agrona.collections.LongHashSet;
 
 /**
- * Allocates variable-size objects from aligned chunks, with a free list per size class. A freed
- * object is zeroed. A word may be read at any offset inside an object. Not thread-safe.
+ * Allocates variable-size objects from aligned chunks. It takes the smallest free range that is
+ * large enough and splits it, but never joins ranges. A freed object is zeroed. {@link
+ * NativeBytes#READABLE_BYTES} may be read at any offset inside an object, and at its end. Not
+ * thread-safe.
  *
  * <p>To compact, the owner calls {@link #beginEvacuation} and then copies each object that {@link
  * #isEvacuating}. Such a chunk is freed with its last object.
@@ -19,9 +24,6 @@ public final class ObjectArena {
   /** Larger objects get a block of their own. */
   private static final int MAX_SMALL_BYTES = 16 << 10;
 
-  /** Size classes are one word apart up to this size, and then 32 to each power of two. */
-  private static final int MAX_EXACT_BYTES = 512;
-
   // The header of a chunk.
   private static final int LIVE_BYTES_OFFSET = 0;
   private static final int EVACUATING_OFFSET = Integer.BYTES;
@@ -30,11 +32,16 @@ public final class ObjectArena {
   private static final int MIN_COMPACTION_GAIN_BYTES = 2 * CHUNK_BYTES;
 
   private final MemoryAccount account;
-  private final LongHashSet chunks = new LongHashSet();
-  private final Long2LongHashMap largeSizesByAddress = new Long2LongHashMap(0);
 
-  /** By capacity in words. The first word of a free object is the address of the next. */
+  /** In the order of their allocation, so that no decision depends on an address. */
+  private final SequencedSet<Long> chunks = new LinkedHashSet<>();
+
+  private final SequencedSet<Long> largeObjects = new LinkedHashSet<>();
+
+  /** By size in words. The first word of a free range is the address of the next. */
   private final long[] freeLists = new long[MAX_SMALL_BYTES / Long.BYTES + 1];
+
+  private final BitSet nonEmptyLists = new BitSet();
 
   private long position;
   private long limit;
@@ -47,14 +54,20 @@ public final class ObjectArena {
   /** Returns a reference to {@code byteCount} uninitialized bytes, at least one. */
   public long allocateObject(int byteCount) {
     if (byteCount > MAX_SMALL_BYTES) {
-      long address = account.allocateBlock(byteCount + Long.BYTES);
-      largeSizesByAddress.put(address, byteCount + Long.BYTES);
+      long address = account.allocateBlock(byteCount + NativeBytes.READABLE_BYTES);
+      largeObjects.add(address);
       return References.createReference(address, byteCount);
     }
-    int capacity = getCapacity(byteCount);
-    long address = freeLists[capacity / Long.BYTES];
-    if (address != 0) {
-      freeLists[capacity / Long.BYTES] = UnsafeApi.getLong(address);
+    int capacity = (byteCount + Long.BYTES - 1) & -Long.BYTES;
+    int wordCount = nonEmptyLists.nextSetBit(capacity / Long.BYTES);
+    long address;
+    if (wordCount >= 0) {
+      address = freeLists[wordCount];
+      freeLists[wordCount] = UnsafeApi.getLong(address);
+      nonEmptyLists.set(wordCount, freeLists[wordCount] != 0);
+      if (wordCount * Long.BYTES > capacity) {
+        addFreeRange(address + capacity, wordCount * Long.BYTES - capacity);
+      }
     } else {
       if (capacity > limit - position) {
         addChunk();
@@ -85,37 +98,42 @@ public final class ObjectArena {
     long address = References.getAddress(reference);
     int size = References.getSize(reference);
     if (size > MAX_SMALL_BYTES) {
-      account.freeBlock(address, largeSizesByAddress.remove(address));
+      largeObjects.remove(address);
+      account.freeBlock(address);
       return;
     }
-    int capacity = getCapacity(size);
     NativeBytes.clearRange(address, size);
     long chunk = getChunk(address);
-    int chunkLiveBytes = addLiveBytes(chunk, -capacity);
+    int chunkLiveBytes = addLiveBytes(chunk, -size);
     if (UnsafeApi.getInt(chunk + EVACUATING_OFFSET) == 0) {
-      UnsafeApi.putLong(address, freeLists[capacity / Long.BYTES]);
-      freeLists[capacity / Long.BYTES] = address;
+      addFreeRange(address, size);
     } else if (chunkLiveBytes == 0) {
       freeChunk(chunk);
     }
   }
 
-  /** Returns whether more than a quarter of the chunks' bytes are free. */
+  /** Returns whether more than an eighth of the chunks' bytes are free. */
   public boolean needsCompaction() {
     long chunkBytes = (long) chunks.size() * CHUNK_BYTES;
-    return chunkBytes - liveBytes > Math.max(chunkBytes / 4, MIN_COMPACTION_GAIN_BYTES);
+    return chunkBytes - liveBytes > Math.max(chunkBytes / 8, MIN_COMPACTION_GAIN_BYTES);
   }
 
-  /** Selects the chunks that are less than seven eighths full, and empties the free lists. */
-  public void beginEvacuation() {
+  /**
+   * Selects the sparsest chunks of which a sixteenth is free, until their objects have {@code
+   * maxLiveBytes}. Empties the free lists.
+   */
+  public void beginEvacuation(long maxLiveBytes) {
     Arrays.fill(freeLists, 0);
+    nonEmptyLists.clear();
     position = limit;
-    for (long chunk : listChunks()) {
-      int chunkLiveBytes = UnsafeApi.getInt(chunk + LIVE_BYTES_OFFSET);
+    long selectedBytes = 0;
+    for (long chunk : chunks.stream().sorted(comparingInt(ObjectArena::getLiveBytes)).toList()) {
+      int chunkLiveBytes = getLiveBytes(chunk);
       if (chunkLiveBytes == 0) {
         freeChunk(chunk);
-      } else if (chunkLiveBytes < CHUNK_BYTES / 8 * 7) {
+      } else if (chunkLiveBytes < CHUNK_BYTES / 16 * 15 && selectedBytes < maxLiveBytes) {
         UnsafeApi.putInt(chunk + EVACUATING_OFFSET, 1);
+        selectedBytes += chunkLiveBytes;
       }
     }
   }
@@ -132,10 +150,9 @@ public final class ObjectArena {
   public boolean freeBlocks(int maxBlockCount) {
     for (int count = 0; count < maxBlockCount; count++) {
       if (!chunks.isEmpty()) {
-        freeChunk(chunks.iterator().nextValue());
-      } else if (!largeSizesByAddress.isEmpty()) {
-        long address = largeSizesByAddress.keySet().iterator().nextValue();
-        account.freeBlock(address, largeSizesByAddress.remove(address));
+        freeChunk(chunks.getFirst());
+      } else if (!largeObjects.isEmpty()) {
+        account.freeBlock(largeObjects.removeFirst());
       } else {
         return true;
       }
@@ -143,8 +160,10 @@ public final class ObjectArena {
     return false;
   }
 
-  private long[] listChunks() {
-    return chunks.stream().mapToLong(Long::longValue).toArray();
+  private void addFreeRange(long address, int byteCount) {
+    UnsafeApi.putLong(address, freeLists[byteCount / Long.BYTES]);
+    freeLists[byteCount / Long.BYTES] = address;
+    nonEmptyLists.set(byteCount / Long.BYTES);
   }
 
   private void addChunk() {
@@ -152,17 +171,17 @@ public final class ObjectArena {
     chunks.add(chunk);
     UnsafeApi.putLong(chunk, 0);
     position = chunk + HEADER_BYTES;
-    limit = chunk + CHUNK_BYTES - Long.BYTES;
+    limit = chunk + CHUNK_BYTES - NativeBytes.READABLE_BYTES;
   }
 
   private void freeChunk(long chunk) {
     chunks.remove(chunk);
-    account.freeBlock(chunk, CHUNK_BYTES);
+    account.freeBlock(chunk);
   }
 
   private int addLiveBytes(long chunk, int byteCount) {
     liveBytes += byteCount;
-    int chunkLiveBytes = UnsafeApi.getInt(chunk + LIVE_BYTES_OFFSET) + byteCount;
+    int chunkLiveBytes = getLiveBytes(chunk) + byteCount;
     UnsafeApi.putInt(chunk + LIVE_BYTES_OFFSET, chunkLiveBytes);
     return chunkLiveBytes;
   }
@@ -171,9 +190,7 @@ public final class ObjectArena {
     return address & -CHUNK_BYTES;
   }
 
-  private static int getCapacity(int byteCount) {
-    int step =
-        byteCount <= MAX_EXACT_BYTES ? Long.BYTES : Integer.highestOneBit(byteCount - 1) / 32;
-    return (byteCount + step - 1) & -step;
+  private static int getLiveBytes(long chunk) {
+    return UnsafeApi.getInt(chunk + LIVE_BYTES_OFFSET);
   }
 }

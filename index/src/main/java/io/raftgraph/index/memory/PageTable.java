@@ -41,7 +41,7 @@ public final class PageTable {
 
   public void freePages() {
     for (long page : pages) {
-      account.freeBlock(page, PAGE_BYTES);
+      account.freeBlock(page);
     }
     pages = new long[0];
   }

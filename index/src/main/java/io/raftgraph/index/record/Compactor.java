@@ -10,8 +10,6 @@ import io.raftgraph.protocol.wire.WireWriter;
  * changes. A node that a change moves behind the sweep keeps its chunk until the next sweep.
  */
 public final class Compactor {
-  private static final int NO_SWEEP = -1;
-
   /** About as many as take the time of one record. */
   private static final int EDGES_PER_WORK_UNIT = 16;
 
@@ -21,7 +19,7 @@ public final class Compactor {
   private final WireWriter section = new WireWriter();
 
   // The position of the sweep.
-  private int vertexIndex = NO_SWEEP;
+  private int vertexIndex;
   private int sectionIndex;
   private int rank;
 
@@ -31,19 +29,21 @@ public final class Compactor {
     relocator = new TreeRelocator(arena, records::retireObject);
   }
 
-  /** Examines about {@code workLimit} records, and returns whether a sweep is in progress. */
-  public boolean compactRecords(int workLimit) {
-    if (vertexIndex == NO_SWEEP) {
-      // Retired objects count as live, so their chunks would be judged wrongly.
-      if (!arena.needsCompaction() || records.getRetiredCount() > records.getIndexLimit() / 2) {
-        return false;
-      }
-      arena.beginEvacuation();
-      vertexIndex = 0;
-    }
+  public boolean needsSweep() {
+    // Retired objects count as live, so many of them would distort the choice of chunks.
+    return arena.needsCompaction() && records.getRetiredCount() < records.getIndexLimit() / 2;
+  }
+
+  /** The sweep copies about {@code maxCopiedBytes} at most, before it frees their chunks. */
+  public void beginSweep(long maxCopiedBytes) {
+    arena.beginEvacuation(maxCopiedBytes);
+    vertexIndex = 0;
+  }
+
+  /** Examines about {@code workLimit} records, and returns whether the sweep goes on. */
+  public boolean continueSweep(int workLimit) {
     for (long work = 0; work < workLimit; work++) {
       if (vertexIndex == records.getIndexLimit()) {
-        vertexIndex = NO_SWEEP;
         return false;
       }
       long record = records.getLatestRecord(vertexIndex);

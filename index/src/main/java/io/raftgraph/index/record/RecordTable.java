@@ -172,7 +172,7 @@ public final class RecordTable {
     return arena.freeBlocks(maxBlockCount);
   }
 
-  private static boolean isNode(long head) {
+  static boolean isNode(long head) {
     return (head & NODE_TAG) != 0;
   }
 

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * names.
  *
  * <pre>
- * entry = index of a listed property:u8, delimited Value | 0xFF, delimited Property
+ * entry = index of a listed property:u8, value field of a Property | 0xFF, delimited Property
  * </pre>
  */
 public final class StoredProperties {
@@ -60,9 +60,7 @@ public final class StoredProperties {
         edges.setValue(edges.getEdgeCount() - 1, Columns.FIRST_PROPERTY + index, input.wireValue());
         emptyMask &= ~(1L << index);
       } else {
-        int start = entries.writeByte(index).beginDelimited();
-        writeValue(input, entries);
-        entries.endDelimited(start);
+        writeValue(input, entries.writeByte(index));
       }
     }
     if (edges != null) {

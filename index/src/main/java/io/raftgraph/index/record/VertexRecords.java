@@ -55,6 +55,13 @@ public final class VertexRecords {
     return getStartOffset(record, index + 1) - getStartOffset(record, index);
   }
 
+  /** Returns the length of the row, which is the first section, or 0 if there is none. */
+  public static int getRowLength(long record) {
+    return record == References.NULL || getSectionId(record, 0) != ROW_SECTION
+        ? 0
+        : getSectionLength(record, 0);
+  }
+
   /** Returns the index of a section, or the complement of the index that it would have. */
   public static int searchSection(long record, int sectionId) {
     int count = getSectionCount(record);

@@ -100,7 +100,7 @@ final class IndexCheck {
       vertices[vertexCount++] = edges.neighbor();
     }
     int deviceCount = vertexCount;
-    reader.prefetchVertices(vertices, 0, deviceCount);
+    reader.prefetchLists(vertices, 0, deviceCount, used, IN);
     for (int device = 0; device < deviceCount; device++) {
       edges.open(vertices[device], used, IN);
       int remainingCount = RiskQuery.DEVICE_ACCOUNT_LIMIT;
@@ -129,7 +129,7 @@ final class IndexCheck {
     int start = 0;
     for (int hop = 0; hop < (searchesCycle ? RiskQuery.MAX_CYCLE_HOPS : 2); hop++) {
       int end = vertexCount;
-      reader.prefetchVertices(vertices, start, end);
+      reader.prefetchLists(vertices, start, end, transfer, OUT);
       for (; start < end; start++) {
         long fromMs = searchesCycle ? arrivalsMs[start] + 1 : Long.MIN_VALUE;
         edges.open(vertices[start], transfer, OUT, fromMs, Long.MAX_VALUE);

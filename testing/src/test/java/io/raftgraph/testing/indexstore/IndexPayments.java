@@ -135,7 +135,8 @@ final class IndexPayments {
     }
   }
 
-  private void loadEdge(Slice owner, EdgeDirection direction, GeneratedEdge edge, PartLoader loader) {
+  private void loadEdge(
+      Slice owner, EdgeDirection direction, GeneratedEdge edge, PartLoader loader) {
     loader.addEdge(
         owner,
         direction,

@@ -29,8 +29,8 @@ import java.util.stream.IntStream;
 
 /**
  * Measures the memory of a traversal index with the {@code production} workload, and the time of
- * applies, checks and checkpoints on one thread. The arguments are a scratch directory, the scale, a
- * seed, and optionally {@code paid} to index whole payments too.
+ * applies, checks and checkpoints on one thread. The arguments are a scratch directory, the scale,
+ * a seed, and optionally {@code paid} to index whole payments too.
  */
 public final class IndexStoreBenchmark {
   private static final String SCHEMA =
@@ -43,14 +43,15 @@ public final class IndexStoreBenchmark {
         vertices {key: 'account' value {names: 'risk'}}
         edges {key: 'transfer' value {directions: 'out' properties: 'amount'}}
         edges {key: 'used' value {directions: ['out', 'in']}}
-        %s
       }
       """;
-  private static final String PAID =
+  private static final String PAID_SCHEMA =
       """
-      vertices {key: 'card' value {}}
-      edges {key: 'paid' value {
-        directions: 'out' properties: ['amount', 'channel', 'currency'] whole_edges: true}}
+      traversal_index {
+        vertices {key: 'card' value {}}
+        edges {key: 'paid' value {
+          directions: 'out' properties: ['amount', 'channel', 'currency'] whole_edges: true}}
+      }
       """;
 
   /** The payments of 3 ms at 60,000 a second; each shard gets one entry for them. */
@@ -87,8 +88,12 @@ public final class IndexStoreBenchmark {
     DataSet dataSet =
         new DataSet(
             Long.parseLong(arguments[2]), Double.parseDouble(arguments[1]), Variant.PRODUCTION);
-    Schema schema = TextFormat.parse(SCHEMA.formatted(arguments.length > 3 ? PAID : ""), Schema.class);
-    IndexStoreBenchmark benchmark = new IndexStoreBenchmark(dataSet, new IndexLayout(schema));
+    Schema.Builder schema = TextFormat.parse(SCHEMA, Schema.class).toBuilder();
+    if (arguments.length > 3) {
+      schema.mergeFrom(TextFormat.parse(PAID_SCHEMA, Schema.class));
+    }
+    IndexStoreBenchmark benchmark =
+        new IndexStoreBenchmark(dataSet, new IndexLayout(schema.build()));
     benchmark.printMemory("loaded");
     for (int round = 0; round < ROUND_COUNT; round++) {
       benchmark.runRound();
