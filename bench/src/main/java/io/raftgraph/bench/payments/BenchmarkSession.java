@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 /** A cluster, its data set and the clients of any number of consecutive {@link PaymentRun}s. */
 public final class BenchmarkSession implements Closeable {
   private static final Duration LOAD_TIMEOUT = Duration.ofMinutes(2);
+  private static final String LOADER_PURPOSE = "loader";
   private static final long MAX_IN_FLIGHT_BYTES = 256L << 20;
   private static final int MAX_DEFAULT_THREADS = 7;
   private static final int PRODUCTION_CLIENT_COUNT = 60;
@@ -132,7 +133,7 @@ public final class BenchmarkSession implements Closeable {
 
   public BulkLoader createLoader() {
     return new BulkLoader(
-        getClients("loader", 1, 1, LOAD_TIMEOUT, null).getFirst(),
+        getClients(LOADER_PURPOSE, 1, 1, LOAD_TIMEOUT, null).getFirst(),
         options.generator(),
         getRequestThreadCount());
   }
@@ -218,6 +219,7 @@ public final class BenchmarkSession implements Closeable {
             _ ->
                 new ClientGroup(
                     (token == null ? clientBuilders.get() : clientBuilders.get().setToken(token))
+                        .setBulk(purpose.equals(LOADER_PURPOSE))
                         .setTimeout(timeout)
                         .setMaxInFlightBytes(MAX_IN_FLIGHT_BYTES),
                     clientCount,

@@ -43,6 +43,11 @@ final class BulkLane {
     return window.getValue();
   }
 
+  /** Returns whether bulk requests take all the capacity that they can get. */
+  boolean isRunningUnthrottled(long nowNs) {
+    return !isThrottled && activeRequests.getCount(nowNs) > 1;
+  }
+
   boolean hasQueuedRequest() {
     return !requests.isEmpty();
   }

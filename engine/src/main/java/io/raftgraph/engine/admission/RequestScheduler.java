@@ -120,7 +120,7 @@ public final class RequestScheduler {
     hasLiveRequestInPeriod = false;
     liveLane.updateWindows(load.getSaturatedDelayNs(nowNs));
     bulkLane.updateWindow(nowNs, load.getDelayNs(nowNs), load.hasLiveTraffic(nowNs));
-    if (liveLane.isOverloaded()) {
+    if (liveLane.isOverloaded() || bulkLane.isRunningUnthrottled(nowNs)) {
       load.recordOverload(nowNs);
     }
   }

@@ -68,7 +68,9 @@ public final class ClusterLoad {
     liveRequestTimeNs = nowNs;
   }
 
-  /** Notes that a loop of this node holds live requests back, because of the delay. */
+  /**
+   * Notes that a loop of this node holds live requests back, or gives all its time to bulk ones.
+   */
   public void recordOverload(long nowNs) {
     overloadTimeNs = nowNs;
   }

@@ -58,6 +58,9 @@ final class PeerProber implements Topology.Listener {
   /** The round trip to the median peer. */
   private long referenceNs;
 
+  /** The last result of {@link SlownessDetector#computeTolerance}. */
+  private double tolerance;
+
   PeerProber(EngineLoop loop, PeerHealth health, RelaySelector relays, long idleIntervalNs) {
     this.loop = loop;
     this.topology = loop.getTopology();
@@ -186,6 +189,13 @@ final class PeerProber implements Topology.Listener {
       referenceNs = (long) computeLowerMedian(reporters, peer -> peer.latencyNs);
     }
     load.setPeerReports(reporters.stream().map(peer -> peer.load).toList());
+    tolerance =
+        SlownessDetector.computeTolerance(
+            peers.stream()
+                .filter(
+                    peer ->
+                        loop.getNowNs() - peer.slowReportTimeNs < SlownessDetector.PEER_MEMORY_NS)
+                .count());
     boolean hasOwnStateChanged = updateOwnState(reporters);
     for (PeerRecord peer : peers) {
       peer.onTick(loop.getNowNs(), TICK_NS, referenceNs);
@@ -206,7 +216,7 @@ final class PeerProber implements Topology.Listener {
             ? 1
             : computeLowerMedian(
                 reporters, peer -> peer.isSaturated || areBothCold(peer) ? 1 : peer.reportedRatio);
-    boolean isSlow = detector.addReport(loop.getNowNs(), ratio);
+    boolean isSlow = detector.addReport(loop.getNowNs(), ratio, tolerance);
     if (!health.updateOwnState(isSlow, ratio)) {
       return false;
     }
@@ -226,7 +236,7 @@ final class PeerProber implements Topology.Listener {
     } else {
       peer.state =
           peer.announcesSlow
-                  || (peer.computeRatio(referenceNs) >= UNANNOUNCED_SLOW_RATIO
+                  || (peer.computeRatio(referenceNs) >= UNANNOUNCED_SLOW_RATIO + tolerance
                       && !areBothCold(peer))
               ? State.SLOW
               : State.HEALTHY;
@@ -298,6 +308,9 @@ final class PeerProber implements Topology.Listener {
     peer.load = report.load();
     peer.setCold(report.isCold(), loop.getNowNs());
     peer.reportTimeNs = loop.getNowNs();
+    if (report.isSlow()) {
+      peer.slowReportTimeNs = peer.reportTimeNs;
+    }
   }
 
   private void onReply(PeerRecord peer, long sentNs) {

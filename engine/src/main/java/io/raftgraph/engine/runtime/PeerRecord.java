@@ -38,6 +38,7 @@ final class PeerRecord {
   double reportedRatio = 1;
 
   long reportTimeNs = NEVER;
+  long slowReportTimeNs = NEVER;
   long probeTimeNs = NEVER;
   long pathProbeTimeNs = NEVER;
   long relayWarningTimeNs = Long.MAX_VALUE;

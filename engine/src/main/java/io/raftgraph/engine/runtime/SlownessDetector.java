@@ -12,6 +12,15 @@ final class SlownessDetector {
   private static final long MIN_RECOVERY_DELAY_NS = TimeUnit.SECONDS.toNanos(1);
   private static final long MAX_RECOVERY_DELAY_NS = TimeUnit.SECONDS.toNanos(16);
 
+  /** For how long a peer's slow period counts in {@link #computeTolerance}. */
+  static final long PEER_MEMORY_NS = TimeUnit.MINUTES.toNanos(1);
+
+  private static final int MAX_EXCEPTIONAL_PEER_COUNT = 2;
+  private static final double TOLERANCE_PER_PEER = 0.4;
+
+  /** Keeps each threshold below the highest ratio that {@link PeerRecord} can measure. */
+  private static final double MAX_TOLERANCE = 1.3;
+
   private boolean isSlow;
   private long recoveryDelayNs;
 
@@ -19,11 +28,20 @@ final class SlownessDetector {
   private long recoveryTimeNs = PeerRecord.NEVER;
 
   /**
+   * Returns by how much the ratios for slowness rise after {@code slowPeerCount} peers were slow.
+   * If contention visits all nodes in turn, no node is a better leader, and each move only costs.
+   */
+  static double computeTolerance(long slowPeerCount) {
+    return Math.clamp(
+        TOLERANCE_PER_PEER * (slowPeerCount - MAX_EXCEPTIONAL_PEER_COUNT), 0, MAX_TOLERANCE);
+  }
+
+  /**
    * Returns whether the node is slow, given the {@link PeerRecord#computeRatio ratio} that most
    * peers report.
    */
-  boolean addReport(long nowNs, double ratio) {
-    if (!isSlow && ratio >= SLOW_RATIO) {
+  boolean addReport(long nowNs, double ratio, double tolerance) {
+    if (!isSlow && ratio >= SLOW_RATIO + tolerance) {
       isSlow = true;
       recoveryDelayNs =
           nowNs - recoveryTimeNs < MAX_RECOVERY_DELAY_NS

@@ -92,6 +92,21 @@ class SlowNodeTest {
   }
 
   @Test
+  void delayThatVisitsAllNodesInTurnMakesFewOfThemSlow() {
+    for (Machine machine : cluster.getMachines()) {
+      machine.extraNetworkDelayNs = 3 * MILLISECOND_NS;
+      scheduler.runFor(SECOND_NS);
+      machine.extraNetworkDelayNs = 0;
+    }
+
+    assertThat(Convergence.sumCounters(cluster, "raftgraph.node.slow.periods")).isBetween(1.0, 4.0);
+    Machine slowMachine = cluster.getMachine(NODE_COUNT);
+    slowMachine.extraNetworkDelayNs = 30 * MILLISECOND_NS;
+    assertThat(scheduler.runUntil(() -> !leadsAShard(slowMachine), 2 * SECOND_NS)).isTrue();
+    slowMachine.extraNetworkDelayNs = 0;
+  }
+
+  @Test
   void coldNodeKeepsItsShardUntilItsPeersAreWarm() {
     cluster.getMachines().forEach(machine -> machine.isWarmingUp = true);
     cluster.getMachines().forEach(machine -> cluster.crashNode(machine, SECOND_NS));
