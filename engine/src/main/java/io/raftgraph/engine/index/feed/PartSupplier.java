@@ -110,7 +110,9 @@ final class PartSupplier {
       discardPart("it has been out of date for the retention time");
     } else if (nowNs - state.getCoveredRound() <= STALL_TIMEOUT_NS) {
       isSourceMissing = false;
-    } else if (nowNs >= retryTimeNs) {
+    } else if (nowNs >= retryTimeNs && !isTransferring) {
+      // Silent replicas fail the call only after the index would have stopped being ready.
+      isSourceMissing |= nowNs - installTimeNs > STALL_TIMEOUT_NS;
       startFetch(Topology.NO_NODE);
     }
   }
@@ -121,9 +123,7 @@ final class PartSupplier {
       loop.execute(
           () -> {
             isFetchRequested.set(false);
-            if (loop.getNowNs() >= retryTimeNs) {
-              startFetch(nodeId);
-            }
+            startFetch(nodeId);
           });
     }
   }

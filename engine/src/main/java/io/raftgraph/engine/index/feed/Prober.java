@@ -21,13 +21,11 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * not depend on the read rate. Owned by that loop, except for {@link #wake}.
  */
 final class Prober {
-  private static final long MIN_INTERVAL_NS = TimeUnit.MICROSECONDS.toNanos(200);
-
-  /** A busy node's interval grows with the cluster, like the gap between its frames. */
-  private static final long BUSY_INTERVAL_PER_NODE_NS = TimeUnit.MICROSECONDS.toNanos(100);
+  /** Limits a node to 20,000 probes per second. Twice this applies to a busy one. */
+  private static final long INTERVAL_PER_NODE_NS = TimeUnit.MICROSECONDS.toNanos(50);
 
   private static final long MIN_BUSY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(1);
-  private static final long MAX_BUSY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(4);
+  private static final long MAX_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(4);
 
   /** Followers supply a shard whose leader is this much slower than twice their round trip. */
   private static final long LEADER_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(3);
@@ -105,11 +103,10 @@ final class Prober {
   }
 
   private long getIntervalNs() {
-    int nodeCount = loop.getTopology().getClusterMap().getNodesCount();
-    return loop.getNode().getPlatform().isBusy()
-        ? Math.clamp(
-            nodeCount * BUSY_INTERVAL_PER_NODE_NS, MIN_BUSY_INTERVAL_NS, MAX_BUSY_INTERVAL_NS)
-        : MIN_INTERVAL_NS;
+    long intervalNs = INTERVAL_PER_NODE_NS * loop.getTopology().getClusterMap().getNodesCount();
+    boolean isBusy = loop.getNode().getPlatform().isBusy();
+    return Math.min(
+        MAX_INTERVAL_NS, isBusy ? Math.max(MIN_BUSY_INTERVAL_NS, 2 * intervalNs) : intervalNs);
   }
 
   private List<Target> listTargets() {
