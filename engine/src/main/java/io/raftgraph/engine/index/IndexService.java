@@ -5,6 +5,7 @@ import io.raftgraph.engine.background.BackgroundScheduler.Priority;
 import io.raftgraph.engine.index.feed.IndexCheckpointer;
 import io.raftgraph.engine.index.feed.LiveIndex;
 import io.raftgraph.engine.index.source.FeedSource;
+import io.raftgraph.engine.index.source.HistoryHandler;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Node;
 import io.raftgraph.engine.runtime.Settings;
@@ -67,12 +68,8 @@ public final class IndexService {
     Settings settings = node.getConfig().settings();
     EngineLoop controlLoop = node.getControlLoop();
     long loopRate = Math.ceilDiv(settings.get(IndexSettings.BUILD_RATE), node.getLoops().size());
-    source =
-        new FeedSource(
-            node,
-            replicas,
-            () -> scheduler.createSerialQueue(Priority.CATCH_UP, loopRate),
-            (int) Math.min(MAX_PAGE_BYTES, settings.get(IndexSettings.PAGE_SIZE)));
+    int pageBytes = (int) Math.min(MAX_PAGE_BYTES, settings.get(IndexSettings.PAGE_SIZE));
+    source = new FeedSource(node, replicas);
     checkpointer =
         new IndexCheckpointer(
             controlLoop,
@@ -82,6 +79,7 @@ public final class IndexService {
     checkpointIntervalNs = settings.get(IndexSettings.CHECKPOINT_INTERVAL).toNanos();
     boolean isIndexNode = settings.get(IndexSettings.IS_INDEX_NODE);
     for (EngineLoop loop : node.getLoops()) {
+      HistoryHandler.install(loop, replicas.get(loop), scheduler, loopRate, pageBytes);
       readsByLoop.add(new IndexReads(loop));
       if (isIndexNode) {
         indexLoops.add(new IndexLoop(loop, readsByLoop.getLast(), () -> getErasureTimeoutNs(loop)));

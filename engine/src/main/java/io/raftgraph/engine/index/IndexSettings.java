@@ -25,7 +25,7 @@ public final class IndexSettings {
       Setting.ofSize(
               "index.build.rate",
               "256MiB",
-              "Per node and second: the rows and log entries that it reads for the traversal indexes that are being built or catching up.")
+              "Per node and second: the rows, and as much of the logs, that it reads for the traversal indexes that are being built or catching up.")
           .requirePositive();
   public static final Setting<Long> PAGE_SIZE =
       Setting.ofSize(
@@ -37,7 +37,7 @@ public final class IndexSettings {
       Setting.ofDuration(
               "index.checkpoint.interval",
               "10m",
-              "How often an index node saves each changed shard of its index. After a restart, it replays the logs from there.")
+              "The longest time between two checkpoints of a changed shard of the index. After a restart, the node replays the logs from there.")
           .requirePositive();
   public static final List<Setting<?>> SETTINGS =
       List.of(

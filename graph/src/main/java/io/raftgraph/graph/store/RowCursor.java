@@ -28,6 +28,7 @@ public final class RowCursor {
   private @Nullable EdgeList list;
 
   private boolean hasMoved;
+  private boolean continuesList;
 
   /**
    * Starts after {@code position}, which is a result of {@link #getPosition} or empty for the
@@ -52,7 +53,9 @@ public final class RowCursor {
 
   public boolean next() {
     hasMoved = true;
+    continuesList = true;
     while (list == null || !edges.next()) {
+      continuesList = false;
       list = remainingLists.poll();
       if (list != null) {
         edges.open(view, vertices.id(), list.direction(), list.label());
@@ -82,6 +85,11 @@ public final class RowCursor {
       key().writeDelimited(position);
     }
     return position.toByteArray();
+  }
+
+  /** Returns whether the current row is an edge of the same list as the row before it. */
+  public boolean continuesList() {
+    return continuesList;
   }
 
   public boolean isVertex() {

@@ -114,6 +114,11 @@ final class CommitObserver implements ReplicaListener {
     return groups.get(shard).isRebuilt;
   }
 
+  /** Returns false once a recovery plan has given up {@code shard}, even before its rebuild. */
+  boolean hasOneHistory(int shard) {
+    return !isRebuilt(shard) && getLatestHistoryId(shard) == latestPlanMap.getHistoryId();
+  }
+
   /** Returns whether a rebuild has replaced the history of {@code token}. */
   boolean isReplaced(ResumeToken token) {
     return token.historyId() != getLatestHistoryId(token.shard());

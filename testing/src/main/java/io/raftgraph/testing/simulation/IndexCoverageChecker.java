@@ -87,7 +87,7 @@ final class IndexCoverageChecker {
       return;
     }
     for (int shard = 0; shard < cluster.profile.shardCount(); shard++) {
-      if (!cluster.observer.isRebuilt(shard) && reader.hasPart(shard)) {
+      if (cluster.observer.hasOneHistory(shard) && reader.hasPart(shard)) {
         checkShard(read, reader, shard);
       }
     }

@@ -34,7 +34,7 @@ class TraversalIndexIT {
         cluster.getClient().applySchema(Workload.createIndexSchema(true, List.of("out", "in")));
         assertThat(cluster.runCommand("status").output()).containsPattern("4 +READY +4 of 4");
         load.awaitProgress();
-        awaitNodeStatus(cluster, node -> getCount(node, "checkpoint.writes") >= 4);
+        awaitNodeStatus(cluster, node -> getCount(node, "index.checkpoint.writes") >= 4);
 
         ProcessFault.KILL.injectAndHeal(cluster, load, DEDICATED_NODE);
         ProcessFault.PAUSE.injectAndHeal(cluster, load, cluster.awaitLeader(0));
@@ -44,7 +44,8 @@ class TraversalIndexIT {
             awaitNodeStatus(
                 cluster,
                 node -> node.getTraversalIndex().getState() == TraversalIndexStatus.State.READY);
-        assertThat(getCount(restarted, "checkpoint.loads")).isEqualTo(4);
+        assertThat(getCount(restarted, "index.checkpoint.loads")).isEqualTo(4);
+        awaitNodeStatus(cluster, node -> getCount(node, "query.index.answers") > 0);
         assertThat(load.stopAndCheck()).isGreaterThan(1000);
       }
     }
@@ -57,6 +58,6 @@ class TraversalIndexIT {
   }
 
   private static double getCount(NodeStatus node, String name) {
-    return node.getCountersOrDefault("raftgraph.index." + name, 0);
+    return node.getCountersOrDefault("raftgraph." + name, 0);
   }
 }

@@ -74,6 +74,7 @@ public final class IndexCheckpointer {
       PartFile file = index.getFile(shard);
       if (file.isObsolete() || isCheckpointDue(index.getPart(shard), file)) {
         attemptTimesNs[shard] = loop.getNowNs();
+        index.getPart(shard).clearUnsavedBytes();
         index.retain();
         runTask(() -> updateFile(index, file), index::release);
         return;
@@ -89,9 +90,12 @@ public final class IndexCheckpointer {
         || ageNs < MIN_INTERVAL_NS) {
       return false;
     }
+    // A part that is catching up is saved once it has done so.
     return ageNs >= intervalNs
-        || (state.getCoveredRound() > 0 && part.getFloorIndex() > file.getAppliedIndex() + 1)
-        || (state.getCoveredRound() > 0 && file.getAppliedIndex() < 0);
+        || (state.getCoveredRound() > 0
+            && (file.getAppliedIndex() < 0
+                || part.getFloorIndex() > file.getAppliedIndex() + 1
+                || part.hasLongUnsavedLog()));
   }
 
   /** Blocks. */

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.raftgraph.engine.index.coverage.PartCoverage;
 import io.raftgraph.engine.index.message.LogRequest;
 import io.raftgraph.engine.index.message.PartPosition;
-import io.raftgraph.engine.index.message.ProjectedChanges;
 import io.raftgraph.engine.index.message.SnapshotPage;
 import io.raftgraph.engine.index.message.SnapshotRequest;
 import io.raftgraph.engine.runtime.EngineLoop;
@@ -14,7 +13,6 @@ import io.raftgraph.engine.runtime.RecoveryPlans;
 import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.engine.wire.MessageType;
-import io.raftgraph.graph.store.Slice;
 import io.raftgraph.index.PartLoader;
 import io.raftgraph.index.PartWriter;
 import io.raftgraph.protocol.v1.ErrorCode;
@@ -165,49 +163,20 @@ final class PartSupplier {
         firstNode,
         MessageType.READ_INDEX_SNAPSHOT,
         request::writeTo,
-        (sourceNode, reply) -> {
-          SnapshotPage page = SnapshotPage.readFrom(reply);
-          runStep(
-              writer,
-              Platform.Pool.MAINTENANCE,
-              () -> loadRows(page, loader),
-              isComplete -> {
-                if (isComplete) {
-                  live.getCounters().snapshotCopies().increment();
-                  completeBuild(writer, page.position());
-                } else {
-                  copySnapshotPage(writer, loader, page, sourceNode);
-                }
-              });
-        },
+        (sourceNode, reply) ->
+            runStep(
+                writer,
+                Platform.Pool.MAINTENANCE,
+                () -> PageApplier.loadSnapshotPage(reply, loader),
+                page -> {
+                  if (page.isLast()) {
+                    live.getCounters().snapshotCopies().increment();
+                    completeBuild(writer, page.position());
+                  } else {
+                    copySnapshotPage(writer, loader, page, sourceNode);
+                  }
+                }),
         _ -> abortTransfer(writer));
-  }
-
-  /** Returns whether {@code page} is the last one. */
-  private static boolean loadRows(SnapshotPage page, PartLoader loader) {
-    new ProjectedChanges()
-        .readChanges(
-            Slice.of(page.rows()),
-            row -> {
-              if (row.isVertex()) {
-                loader.addVertex(row.source, row.getVertexVersion(), row.after);
-              } else {
-                loader.addEdge(
-                    row.getOwner(),
-                    row.getDirection(),
-                    row.label,
-                    row.getNeighbor(),
-                    row.key,
-                    row.timestampMs,
-                    row.edgeVersion,
-                    row.after);
-              }
-            });
-    boolean isLast = page.nextRowPosition().length == 0;
-    if (isLast) {
-      loader.finish();
-    }
-    return isLast;
   }
 
   private void completeBuild(PartWriter writer, PartPosition position) {
@@ -228,35 +197,35 @@ final class PartSupplier {
         MessageType.READ_INDEX_LOG,
         new LogRequest(live.getLayout().getSchema(), minEpoch, position.index(), position.term())
             ::writeTo,
-        this::applyFetchedRun,
+        this::applyLogPage,
         code -> {
           PartCoverage current = part.getState();
           if (code == LogRequest.NEEDS_SNAPSHOT
               && current != null
               && current.getPosition().index() == position.index()) {
-            discardPart("no replica has the log that follows it");
+            discardPart("the log that follows it is gone, or larger than the snapshot");
           }
           endTransfer();
         });
   }
 
-  private void applyFetchedRun(int sourceNode, WireReader reply) {
-    boolean hasMore = reply.readBoolean();
-    Slice run = Slice.of(reply.readRaw(reply.remaining()));
+  private void applyLogPage(int sourceNode, byte[] reply) {
     PartWriter writer = part.takeWriter();
     PartPosition start = requireNonNull(part.getState()).getPosition();
     runStep(
         writer,
         Platform.Pool.MAINTENANCE,
-        () -> Optional.ofNullable(new RunApplier().applyRun(run, start, writer)),
-        position -> {
-          if (position.isEmpty()) {
+        () -> PageApplier.applyLogPage(reply, start, writer),
+        result -> {
+          PartPosition position = result.position();
+          if (position == null) {
             discardPart("the shard has another history");
             abortTransfer(writer);
             return;
           }
-          installWriter(writer, position.get());
-          if (hasMore) {
+          part.addUnsavedBytes(result.appliedBytes());
+          installWriter(writer, position);
+          if (result.hasMore()) {
             startFetch(sourceNode);
           } else {
             live.requestNextRound();
@@ -269,7 +238,7 @@ final class PartSupplier {
       int firstNode,
       MessageType type,
       Consumer<WireWriter> request,
-      BiConsumer<Integer, WireReader> onReply,
+      BiConsumer<Integer, byte[]> onReply,
       Consumer<ErrorCode> onFailure) {
     ShardCall call =
         new ShardCall() {
@@ -283,7 +252,7 @@ final class PartSupplier {
             isSourceMissing = false;
             live.getCounters().fetchedBytes().increment(reply.remaining());
             if (canContinue()) {
-              onReply.accept(getNodeId(), reply);
+              onReply.accept(getNodeId(), reply.readRaw(reply.remaining()));
             } else {
               onFailure.accept(ErrorCode.UNAVAILABLE);
             }

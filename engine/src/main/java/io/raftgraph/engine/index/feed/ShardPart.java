@@ -35,6 +35,9 @@ public final class ShardPart {
   /** Null while the part is being built, and while the writer is taken. */
   private @Nullable PartWriter writer;
 
+  /** The size of the entries that were applied since the last checkpoint began. */
+  private long unsavedBytes;
+
   private ShardQuorum quorum = new ShardQuorum(Configuration.EMPTY);
 
   /** Null until the part is built, and after it is discarded. */
@@ -100,6 +103,7 @@ public final class ShardPart {
       if (position == null) {
         return false;
       }
+      unsavedBytes += report.entries.length();
     }
     if (isPresent && report.floorIndex > floorIndex) {
       floorIndex = report.floorIndex;
@@ -160,6 +164,22 @@ public final class ShardPart {
     floorIndex = 0;
     useConfiguration(Configuration.EMPTY);
     onVotersChanged.run();
+  }
+
+  synchronized void addUnsavedBytes(long byteCount) {
+    unsavedBytes += byteCount;
+  }
+
+  synchronized void clearUnsavedBytes() {
+    unsavedBytes = 0;
+  }
+
+  /**
+   * Returns whether a restart would take several times as long to replay the log as to load the
+   * part.
+   */
+  synchronized boolean hasLongUnsavedLog() {
+    return writer != null && unsavedBytes > writer.getMemoryBytes();
   }
 
   /** Frees some old versions, and returns whether more work remains. */

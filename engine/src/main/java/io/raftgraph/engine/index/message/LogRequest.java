@@ -7,12 +7,12 @@ import io.raftgraph.protocol.wire.WireWriter;
 
 /**
  * The request of {@link MessageType#READ_INDEX_LOG}, for the entries after ({@code index}, {@code
- * term}). The reply is whether more entries follow, and an {@link EntryRun}.
+ * term}). The reply, in {@link PageCodec}, is whether more entries follow, and an {@link EntryRun}.
  *
  * @param minEpoch the epoch of the shard's last rebuild
  */
 public record LogRequest(Schema layout, int minEpoch, long index, long term) {
-  /** The replica no longer holds the next entry, or its history lacks the index's last one. */
+  /** The replica lacks the next entry or the index's last one, or its snapshot costs less. */
   public static final ErrorCode NEEDS_SNAPSHOT = ErrorCode.TOKEN_EXPIRED;
 
   public void writeTo(WireWriter output) {

@@ -21,11 +21,15 @@ import org.jspecify.annotations.Nullable;
  * Reusable; not thread-safe.
  *
  * <pre>
- * change = operation + 8 * mayExist:u8 owner (label neighbor key timestampMs)? (version properties)?
+ * change = operation + 8 * mayExist + 16 * continuesList:u8 (vertex | edge) (version properties)?
+ * edge   = (owner label)? neighbor key timestampMs
  * </pre>
  */
 public final class ProjectedChanges {
   private static final int MAY_EXIST = 8;
+
+  /** The half has the owner, label and direction of the one before, and omits them. */
+  private static final int CONTINUES_LIST = 16;
 
   /** By number, which equals the ordinal. */
   private static final Change.Operation[] OPERATIONS = Change.Operation.values();
@@ -45,13 +49,18 @@ public final class ProjectedChanges {
       // Unpacking the properties costs more than all else, so the label is tested first.
       if (decoder.change().isVertex()
           || findEdgeLabel(layout, decoder.edgeLabel(), decoder.change().getDirection()) != null) {
-        writeChange(layout, decoder.completeChange(), output);
+        writeChange(layout, decoder.completeChange(), false, output);
       }
     }
   }
 
-  /** Appends the current row of {@code rows} as a put, if {@code layout} stores it. */
-  public void writeRow(IndexLayout layout, RowCursor rows, WireWriter output) {
+  /**
+   * Appends the current row of {@code rows} as a put, if {@code layout} stores it.
+   *
+   * @param continuesList whether the previous row in {@code output} is of the same edge list
+   */
+  public void writeRow(
+      IndexLayout layout, RowCursor rows, boolean continuesList, WireWriter output) {
     change.hasBefore = false;
     if (rows.isVertex()) {
       change.operation = Change.Operation.PUT_VERTEX;
@@ -70,7 +79,7 @@ public final class ProjectedChanges {
       change.edgeVersion = rows.version();
     }
     change.after.wrap(rows.properties());
-    writeChange(layout, change, output);
+    writeChange(layout, change, continuesList, output);
   }
 
   /** Returns null unless {@code layout} stores the halves of {@code label} in {@code direction}. */
@@ -85,11 +94,15 @@ public final class ProjectedChanges {
     input.wrap(changes.array(), changes.offset(), changes.length());
     while (input.hasRemaining()) {
       int flags = input.readByte();
-      change.operation = OPERATIONS[flags & ~MAY_EXIST];
+      change.operation = OPERATIONS[flags % MAY_EXIST];
       change.hasBefore = (flags & MAY_EXIST) != 0;
-      change.getOwner().readDelimited(input);
-      if (!change.isVertex()) {
-        change.label.readDelimited(input);
+      if (change.isVertex()) {
+        change.source.readDelimited(input);
+      } else {
+        if ((flags & CONTINUES_LIST) == 0) {
+          change.getOwner().readDelimited(input);
+          change.label.readDelimited(input);
+        }
         change.getNeighbor().readDelimited(input);
         change.key.readDelimited(input);
         change.timestampMs = input.readVarint();
@@ -103,7 +116,8 @@ public final class ProjectedChanges {
     }
   }
 
-  private void writeChange(IndexLayout layout, ChangeView source, WireWriter output) {
+  private void writeChange(
+      IndexLayout layout, ChangeView source, boolean continuesList, WireWriter output) {
     IndexedLabel label =
         source.isVertex()
             ? layout.findVertexLabel(VertexIds.getLabel(source.source, vertexLabel))
@@ -111,10 +125,17 @@ public final class ProjectedChanges {
     if (label == null) {
       return;
     }
-    output.writeByte(source.operation.getNumber() | (source.hasBefore ? MAY_EXIST : 0));
-    source.getOwner().writeDelimited(output);
-    if (!source.isVertex()) {
-      source.label.writeDelimited(output);
+    output.writeByte(
+        source.operation.getNumber()
+            | (source.hasBefore ? MAY_EXIST : 0)
+            | (continuesList ? CONTINUES_LIST : 0));
+    if (source.isVertex()) {
+      source.source.writeDelimited(output);
+    } else {
+      if (!continuesList) {
+        source.getOwner().writeDelimited(output);
+        source.label.writeDelimited(output);
+      }
       source.getNeighbor().writeDelimited(output);
       source.key.writeDelimited(output);
       output.writeVarint(source.timestampMs);
@@ -123,9 +144,13 @@ public final class ProjectedChanges {
       return;
     }
     output.writeVarint(source.isVertex() ? source.getVertexVersion() : source.edgeVersion);
+    if (label.isWhole()) {
+      source.after.writeDelimited(output);
+      return;
+    }
     int start = output.beginDelimited();
     for (properties.wrap(source.after); properties.next(); ) {
-      if (label.isWhole() || label.findProperty(properties.name()) >= 0) {
+      if (label.findProperty(properties.name()) >= 0) {
         properties.encoded().writeField(output, PropertyMap.PROPERTIES_FIELD_NUMBER);
       }
     }

@@ -1,6 +1,5 @@
 package io.raftgraph.engine.index.source;
 
-import io.raftgraph.engine.background.BackgroundQueue;
 import io.raftgraph.engine.retention.RetentionFloor;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Node;
@@ -27,16 +26,13 @@ public final class FeedSource implements ReplicaListener {
   private final AtomicReferenceArray<@Nullable RecentEntries> entriesByShard;
   private volatile Declaration declaration = new Declaration(IndexLayout.EMPTY, 0);
 
-  /** {@code historyQueues} creates the serial queue that paces one loop's reads of files. */
-  public FeedSource(
-      Node node, NodeReplicas replicas, Supplier<BackgroundQueue> historyQueues, int pageBytes) {
+  public FeedSource(Node node, NodeReplicas replicas) {
     entriesByShard =
         new AtomicReferenceArray<>(node.getControlLoop().getTopology().getShardCount());
     for (EngineLoop loop : node.getLoops()) {
       Replicas loopReplicas = replicas.get(loop);
       loopReplicas.addListener(this);
       ProbeHandler.install(loop.getMessenger(), replicas.getViews(), this);
-      HistoryHandler.install(loop, loopReplicas, historyQueues.get(), pageBytes);
       loop.scheduleRepeating(
           FLOOR_INTERVAL_NS, () -> loopReplicas.getAll().forEach(this::updateFloor));
     }
