@@ -36,7 +36,7 @@ public final class ImportBatches {
   private final String key;
 
   /** {@code fingerprint} is 0 if the label's first request had a batch name. */
-  private record LabelRecord(long fingerprint, List<String> names) {
+  record LabelRecord(long fingerprint, List<String> names) {
     static LabelRecord decode(byte[] bytes) {
       WireReader input = new WireReader(bytes);
       long fingerprint = input.readLong();

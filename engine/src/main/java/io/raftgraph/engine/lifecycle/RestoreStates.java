@@ -39,14 +39,18 @@ public final class RestoreStates {
                     loop.getTopology().getMetadataShard(),
                     SystemKeys.RESTORE_STATE,
                     Math.max(0, state.getVersion()),
-                    new WireWriter()
-                        .writeLong(state.getBackupId())
-                        .writeLong(state.getEpoch())
-                        .writeBoolean(state.getComplete())
-                        .toByteArray(),
+                    encodeState(state),
                     loop.getNowNs() + TIMEOUT_NS,
                     () -> context.respond(SetRestoreStateResponse.getDefaultInstance()),
                     context::fail));
+  }
+
+  static byte[] encodeState(RestoreState state) {
+    return new WireWriter()
+        .writeLong(state.getBackupId())
+        .writeLong(state.getEpoch())
+        .writeBoolean(state.getComplete())
+        .toByteArray();
   }
 
   private static RestoreState decodeState(@Nullable SystemValue value) {

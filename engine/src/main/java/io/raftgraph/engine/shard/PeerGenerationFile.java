@@ -84,6 +84,13 @@ final class PeerGenerationFile {
     loop.execute(this::saveChanges);
   }
 
+  static byte[] encode(Map<Integer, Long> generationsByNode) {
+    WireWriter output = new WireWriter().writeByte(FORMAT_VERSION);
+    generationsByNode.forEach(
+        (nodeId, generation) -> output.writeVarint(nodeId).writeLong(generation));
+    return output.toByteArray();
+  }
+
   private void loadCopy(String path) {
     try {
       byte[] content = SmallFiles.read(fileSystem, path);
@@ -106,13 +113,11 @@ final class PeerGenerationFile {
     }
     isWriting = true;
     unsavedSinceNs = Math.min(unsavedSinceNs, loop.getNowNs());
-    WireWriter content = new WireWriter().writeByte(FORMAT_VERSION);
-    latestGenerations.forEach(
-        (nodeId, generation) -> content.writeVarint(nodeId).writeLong(generation));
+    byte[] content = encode(latestGenerations);
     loop.runInBackground(
         Platform.Pool.MAINTENANCE,
         () -> {
-          PATHS.forEach(path -> SmallFiles.write(fileSystem, path, content.toByteArray()));
+          PATHS.forEach(path -> SmallFiles.write(fileSystem, path, content));
           return latestGenerations;
         },
         writtenGenerations -> {

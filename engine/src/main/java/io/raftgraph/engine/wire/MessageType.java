@@ -1,59 +1,114 @@
 package io.raftgraph.engine.wire;
 
+import static io.raftgraph.engine.wire.Format.EMPTY;
+import static io.raftgraph.engine.wire.Format.UNPINNED;
+import static io.raftgraph.engine.wire.Format.encodedBy;
+import static io.raftgraph.engine.wire.Format.fields;
+import static io.raftgraph.engine.wire.Format.protobuf;
+
+import io.raftgraph.engine.wire.proto.BarrierEntry;
+import io.raftgraph.engine.wire.proto.ChangeMembershipRequest;
+import io.raftgraph.engine.wire.proto.ChunkRequest;
+import io.raftgraph.engine.wire.proto.CleanupRequest;
+import io.raftgraph.engine.wire.proto.CompareAndSetRequest;
+import io.raftgraph.engine.wire.proto.CountExpiredReply;
+import io.raftgraph.engine.wire.proto.CountExpiredRequest;
+import io.raftgraph.engine.wire.proto.CreatePinRequest;
+import io.raftgraph.engine.wire.proto.DiskReport;
+import io.raftgraph.engine.wire.proto.EdgeHalves;
+import io.raftgraph.engine.wire.proto.FencedGroupChange;
+import io.raftgraph.engine.wire.proto.FetchMetadataReply;
+import io.raftgraph.engine.wire.proto.FetchMetadataRequest;
+import io.raftgraph.engine.wire.proto.GroupEpochReply;
+import io.raftgraph.engine.wire.proto.HalfPage;
+import io.raftgraph.engine.wire.proto.HistoryQuery;
+import io.raftgraph.engine.wire.proto.JoinReply;
+import io.raftgraph.engine.wire.proto.JoinRequest;
+import io.raftgraph.engine.wire.proto.LevelPromise;
+import io.raftgraph.engine.wire.proto.LinkReply;
+import io.raftgraph.engine.wire.proto.LossReport;
+import io.raftgraph.engine.wire.proto.ManifestRequest;
+import io.raftgraph.engine.wire.proto.MoveCompletion;
+import io.raftgraph.engine.wire.proto.NodeStatusReply;
+import io.raftgraph.engine.wire.proto.OutboxPage;
+import io.raftgraph.engine.wire.proto.PlanNotice;
+import io.raftgraph.engine.wire.proto.PositionCommand;
+import io.raftgraph.engine.wire.proto.RaiseLevelRequest;
+import io.raftgraph.engine.wire.proto.ReadPins;
+import io.raftgraph.engine.wire.proto.RebuildRead;
+import io.raftgraph.engine.wire.proto.RecordsRequest;
+import io.raftgraph.engine.wire.proto.RolloutStep;
+import io.raftgraph.engine.wire.proto.RolloutStepReply;
+import io.raftgraph.engine.wire.proto.SurveyRequest;
+import io.raftgraph.engine.wire.proto.TimeReply;
+import io.raftgraph.engine.wire.proto.VoterRoutes;
+import io.raftgraph.protocol.v1.ClusterMap;
+import io.raftgraph.protocol.v1.LeaveGroupRequest;
+import io.raftgraph.protocol.v1.ListGroupsResponse;
+import io.raftgraph.protocol.v1.RecoveryPlan;
+import io.raftgraph.protocol.v1.ReplicaDigest;
+import io.raftgraph.protocol.v1.SearchEdgesRequest;
+import io.raftgraph.protocol.v1.SearchEdgesResponse;
+import io.raftgraph.protocol.v1.SubscribeRequest;
+import io.raftgraph.protocol.v1.VerifyEdgesRequest;
+import io.raftgraph.protocol.v1.VerifyEdgesResponse;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Every message and call between nodes, with its id and the feature level that introduced it. */
+/**
+ * Every message and call between nodes, with its id, the feature level that introduced it, and the
+ * format of its body. A call also has the format of its reply. See docs/internals/upgrades.md.
+ */
+@SuppressWarnings("ImmutableEnumChecker") // Every Format is a record of immutable values.
 public enum MessageType {
   // Calls, probes and relays: 1-9
 
   /**
    * The request of a {@code ShardCall}. Unlike any other message, it must not be delivered twice.
    */
-  CALL(1, 1),
-  REPLY(2, 1, Flag.UNPROBED),
-  PROBE(3, 1, Flag.UNPROBED),
-  PROBE_REPLY(4, 1, Flag.UNPROBED),
-  RELAY_FORWARD(6, 1),
-  RELAY_FORWARDED(7, 1),
-  PATH_PROBE(8, 1),
-  PATH_REPLY(9, 1),
+  CALL(1, 1, fields("callId:long attempt:varint typeId:byte request:rest")),
+  /**
+   * After the status comes the reply, an {@code ErrorDetail}, or a redirect; see {@code Caller}.
+   */
+  REPLY(2, 1, fields("callId:long attempt:varint status:byte answer:rest"), Flag.UNPROBED),
+  PROBE(
+      3,
+      1,
+      fields(
+          "timeNs:varint ratioPercent:varint isSlow:boolean isSaturated:boolean isCold:boolean delayNs:varint saturatedDelayNs:varint hasLiveTraffic:boolean"),
+      Flag.UNPROBED),
+  PROBE_REPLY(4, 1, fields("probeTimeNs:varint"), Flag.UNPROBED),
+  RELAY_FORWARD(6, 1, fields("targetNode:varint isBulk:boolean batch:rest")),
+  RELAY_FORWARDED(7, 1, fields("originNode:varint isBulk:boolean batch:rest")),
+  PATH_PROBE(8, 1, fields("relayNode:varint")),
+  PATH_REPLY(9, 1, fields("relayNode:varint")),
 
   // Replicas: 10-29
 
-  RAFT_MESSAGE(10, 1),
-  LEADER_NOTICE(11, 1, Flag.UNPROBED),
-  LEADERSHIP_REQUEST(12, 1),
-  COMPARE_AND_SET_VALUE(13, 1),
-  LIST_VALUES(14, 1),
-  STALE_WITNESS(26, 1),
-  OPERATOR_TRANSFER(27, 1),
-  MEMBERS_QUERY(28, 1),
-  MEMBERS_REPORT(29, 1),
+  RAFT_MESSAGE(10, 1, encodedBy("RaftMessageCodec")),
+  LEADER_NOTICE(11, 1, fields("term:varint"), Flag.UNPROBED),
+  LEADERSHIP_REQUEST(12, 1, fields("isExpedited:boolean latencyNs:varint")),
+  COMPARE_AND_SET_VALUE(13, 1, protobuf(CompareAndSetRequest.class), EMPTY),
+  LIST_VALUES(14, 1, fields("keyPrefix:string"), encodedBy("SystemValueCalls")),
+  STALE_WITNESS(26, 1, fields("highestGeneration:long")),
+  OPERATOR_TRANSFER(27, 1, EMPTY),
+  MEMBERS_QUERY(28, 1, EMPTY),
+  MEMBERS_REPORT(29, 1, fields("epoch:varint configuration:bytes")),
 
   // Metadata and membership: 30-49
 
-  FETCH_METADATA(30, 1),
-  METADATA_PING(31, 1),
-  GET_NODE_STATUS(33, 1),
-  CACHED_METADATA_VERSION(34, 1),
-  CHANGE_MEMBERSHIP(40, 1),
-  /**
-   * Holds the shard, the version of its placement, and the node that has left the shard, or {@code
-   * Topology.NO_NODE} if the move is to be undone.
-   */
-  MOVE_COMPLETED(41, 1),
-  HISTORY_QUERY(42, 1),
-  HISTORY_CONFIRMATION(43, 1),
-  /** Reply: the barrier's term and index, and the configuration. */
-  COMMIT_BARRIER(44, 1),
-  /**
-   * Request: the barrier's term and index. Reply: each reachable voter and its relay, or a redirect
-   * if the replica does not count.
-   */
-  CHECK_VOTER(45, 1),
-  /** Holds the duration of the stall in nanoseconds. */
-  DISK_STALL(46, 1, Flag.UNPROBED),
+  FETCH_METADATA(30, 1, protobuf(FetchMetadataRequest.class), protobuf(FetchMetadataReply.class)),
+  METADATA_PING(31, 1, fields("imageVersion:long")),
+  GET_NODE_STATUS(33, 1, EMPTY, protobuf(NodeStatusReply.class)),
+  CACHED_METADATA_VERSION(34, 1, fields("imageVersion:long")),
+  CHANGE_MEMBERSHIP(40, 1, protobuf(ChangeMembershipRequest.class), protobuf(ClusterMap.class)),
+  MOVE_COMPLETED(41, 1, protobuf(MoveCompletion.class)),
+  HISTORY_QUERY(42, 1, protobuf(HistoryQuery.class)),
+  HISTORY_CONFIRMATION(43, 1, protobuf(HistoryQuery.class)),
+  COMMIT_BARRIER(44, 1, EMPTY, protobuf(BarrierEntry.class)),
+  /** A replica that does not count redirects. */
+  CHECK_VOTER(45, 1, protobuf(BarrierEntry.class), protobuf(VoterRoutes.class)),
+  DISK_STALL(46, 1, fields("durationNs:varint"), Flag.UNPROBED),
 
   // Writes, mirrors and deletions: 50-69
 
@@ -64,190 +119,142 @@ public enum MessageType {
    * count of (shard, index) pairs for the bookmark, the pairs, then the results. All that follows a
    * false boolean. After a true one comes an error, and the call is repeated until its timeout.
    */
-  SHARD_WRITE(50, 1),
-  RECLAIM_MEMORY(51, 1),
-  /** Request: a {@code RequestIdentity}. Reply: whether another body has claimed its key. */
-  CLAIM_ID(52, 1),
-  /** Empty request and reply. Shows whether a node is reachable. */
-  CLAIM_PING(53, 1),
+  SHARD_WRITE(50, 1, UNPINNED, UNPINNED),
+  RECLAIM_MEMORY(51, 1, EMPTY, EMPTY),
+  CLAIM_ID(52, 1, encodedBy("RequestIdentity"), fields("isReused:boolean")),
+  /** Shows whether a node is reachable. */
+  CLAIM_PING(53, 1, EMPTY, EMPTY),
   /** Like {@link #SHARD_WRITE}, for a request that only its home shard decides. */
-  CLAIM_AND_WRITE(54, 1),
-  /**
-   * Request: a {@code MirrorBatchHeader}, then the mirrors. Reply: the target's position as in
-   * {@code BookmarkPositions}, and whether it has saved them.
-   */
-  MIRROR_BATCH(60, 1),
-  /** Request: an {@code EdgeDeleteBatch}. The empty reply follows when both halves are saved. */
-  DELETE_EDGE_BATCH(62, 1),
-  /**
-   * Request: the {@code EdgeTtl}, cluster time, and the vertex after which the page starts. Reply:
-   * the count, and the page's last vertex. An empty vertex is the start or the end of the shard.
-   */
-  COUNT_EXPIRED_EDGES(63, 1),
-  /**
-   * Request: a target shard, and whether to wait for it. Reply: whether it has saved the present
-   * outbox.
-   */
-  FLUSH_MIRRORS(64, 1),
-  /** Request: the source shard. Empty reply, after the commit. */
-  EARLY_ACKNOWLEDGEMENT_NOTICE(65, 1),
+  CLAIM_AND_WRITE(54, 1, UNPINNED, UNPINNED),
+  /** The mirrors follow the header, as {@code MirrorLink} writes them. */
+  MIRROR_BATCH(
+      60, 1, encodedBy("MirrorBatchHeader"), fields("bookmarkPosition:varint isSaved:boolean")),
+  /** The reply follows when both halves of all edges are saved. */
+  DELETE_EDGE_BATCH(62, 1, encodedBy("MutationView"), EMPTY),
+  COUNT_EXPIRED_EDGES(
+      63, 1, protobuf(CountExpiredRequest.class), protobuf(CountExpiredReply.class)),
+  FLUSH_MIRRORS(
+      64, 1, fields("targetShard:varint awaitsBacklog:boolean"), fields("isSaved:boolean")),
+  /** The reply follows the commit. */
+  EARLY_ACKNOWLEDGEMENT_NOTICE(65, 1, fields("sourceShard:varint"), EMPTY),
 
   // Verification and clocks: 70-79
 
-  /** The reply is the index of the marker's entry. */
-  LOG_DIGEST_MARKER(70, 1),
-  /** The request is the index of a marker; the reply is a {@code ReplicaDigest}. */
-  GET_REPLICA_DIGEST(71, 1),
-  /** Request: {@code VerifyEdgesRequest}. Reply: {@code VerifyEdgesResponse}. */
-  CHECK_EDGE_PAGE(72, 1),
-  /** Request: the asking shard, then halves. Reply: those without an equal other half. */
-  FIND_UNMATCHED_HALVES(73, 1),
-  /** Holds the sender's monotonic time. */
-  TIME_REQUEST(78, 1, Flag.UNPROBED),
-  /**
-   * Holds the request's time, wall time, whether cluster time is established, cluster time, expiry
-   * time, the limit of deletion time, retry time and uptime.
-   */
-  TIME_REPLY(79, 1, Flag.UNPROBED),
+  LOG_DIGEST_MARKER(70, 1, EMPTY, fields("markerIndex:long")),
+  GET_REPLICA_DIGEST(71, 1, fields("markerIndex:long"), protobuf(ReplicaDigest.class)),
+  CHECK_EDGE_PAGE(72, 1, protobuf(VerifyEdgesRequest.class), protobuf(VerifyEdgesResponse.class)),
+  /** The reply has the halves without an equal other half. */
+  FIND_UNMATCHED_HALVES(73, 1, protobuf(EdgeHalves.class), protobuf(EdgeHalves.class)),
+  TIME_REQUEST(78, 1, fields("monotonicTimeMs:long"), Flag.UNPROBED),
+  TIME_REPLY(79, 1, protobuf(TimeReply.class), Flag.UNPROBED),
 
   // Reads: 80-99
 
-  SHARD_READ(80, 1),
-  BULK_SHARD_READ(81, 1, Flag.BULK),
-  BARRIER_PROBE(82, 1),
-  BARRIER_REPORT(83, 1),
-  NODE_READ(84, 1),
+  SHARD_READ(80, 1, UNPINNED, UNPINNED),
+  BULK_SHARD_READ(81, 1, UNPINNED, UNPINNED, Flag.BULK),
+  BARRIER_PROBE(82, 1, fields("incarnation:long round:varint [shard:varint]")),
+  BARRIER_REPORT(
+      83,
+      1,
+      fields(
+          "incarnation:long round:varint [shard:varint termPlusOne:varint index:varint isLeader:boolean]")),
+  NODE_READ(84, 1, UNPINNED, UNPINNED),
 
   /** A read for the receiver's traversal index; see {@code ReadForwarder}. */
-  INDEX_READ(85, 1),
+  INDEX_READ(85, 1, UNPINNED, UNPINNED),
 
   // Streams, consumer groups and pins: 100-119
 
-  FETCH_CHANGES(100, 1),
-  FIND_LATEST(101, 1),
-  FIND_TIME(102, 1),
-  FIND_SNAPSHOT(103, 1),
-  RELEASE_PIN(104, 1),
-  JOIN_GROUP(105, 1),
-  LEAVE_GROUP(106, 1),
-  GET_GROUP(107, 1),
-  LIST_GROUPS(108, 1),
-  FENCE_GROUP(109, 1),
-  DELETE_GROUP(110, 1),
-  UPDATE_GROUP_POSITION(111, 1),
-  CREATE_PIN(112, 1),
-  FIND_EARLIEST(113, 1),
-  GET_GROUP_EPOCH(114, 1),
-  CREATE_LOG_PIN(115, 1),
-  DELETE_LOG_PIN(116, 1),
-  LIST_READ_PINS(117, 1),
+  FETCH_CHANGES(100, 1, encodedBy("FetchRequest"), encodedBy("FetchReply")),
+  FIND_LATEST(101, 1, EMPTY, encodedBy("ResumeToken")),
+  FIND_TIME(102, 1, fields("timeMs:long"), encodedBy("ResumeToken")),
+  FIND_SNAPSHOT(103, 1, fields("pinId:long"), encodedBy("ResumeToken")),
+  RELEASE_PIN(104, 1, fields("pinId:long"), EMPTY),
+  JOIN_GROUP(105, 1, protobuf(JoinRequest.class), protobuf(JoinReply.class)),
+  LEAVE_GROUP(106, 1, protobuf(LeaveGroupRequest.class), EMPTY),
+  GET_GROUP(107, 1, fields("group:string"), encodedBy("GroupDefinition")),
+  LIST_GROUPS(108, 1, EMPTY, protobuf(ListGroupsResponse.class)),
+  FENCE_GROUP(109, 1, fields("group:string"), encodedBy("GroupDefinition")),
+  DELETE_GROUP(110, 1, protobuf(FencedGroupChange.class), EMPTY),
+  UPDATE_GROUP_POSITION(111, 1, protobuf(PositionCommand.class), protobuf(SubscribeRequest.class)),
+  CREATE_PIN(112, 1, protobuf(CreatePinRequest.class), EMPTY),
+  FIND_EARLIEST(113, 1, EMPTY, encodedBy("ResumeToken")),
+  GET_GROUP_EPOCH(114, 1, fields("group:string"), protobuf(GroupEpochReply.class)),
+  CREATE_LOG_PIN(115, 1, fields("pinId:long"), EMPTY),
+  DELETE_LOG_PIN(116, 1, fields("pinId:long"), EMPTY),
+  LIST_READ_PINS(117, 1, EMPTY, protobuf(ReadPins.class)),
 
   // Repair and disk space: 120-129
 
-  GET_MANIFEST(120, 1),
-  READ_RECORDS(121, 1, Flag.BULK),
-  READ_SNAPSHOT_CHUNK(122, 1, Flag.BULK),
-  DISK_REPORT(124, 1, Flag.UNPROBED),
-  /** The body is the reporter's term, its configuration's index and the new floor. */
-  LOSS_REPORT(125, 1),
+  GET_MANIFEST(120, 1, protobuf(ManifestRequest.class), encodedBy("Manifest")),
+  READ_RECORDS(121, 1, protobuf(RecordsRequest.class), encodedBy("ChunkReply"), Flag.BULK),
+  READ_SNAPSHOT_CHUNK(122, 1, protobuf(ChunkRequest.class), encodedBy("ChunkReply"), Flag.BULK),
+  DISK_REPORT(124, 1, protobuf(DiskReport.class), Flag.UNPROBED),
+  LOSS_REPORT(125, 1, protobuf(LossReport.class)),
 
   // Overload control: 130-139
 
   // Feature levels: 140-149
 
-  /** Request: a {@code LevelPromise}. The empty reply follows when it is durable. */
-  PROMISE_FEATURE_LEVEL(140, 1),
-  /** Request: a {@code RaiseLevelRequest}. */
-  RAISE_FEATURE_LEVEL(141, 1),
+  /** The reply follows when the promise is durable. */
+  PROMISE_FEATURE_LEVEL(140, 1, protobuf(LevelPromise.class), EMPTY),
+  RAISE_FEATURE_LEVEL(141, 1, protobuf(RaiseLevelRequest.class), EMPTY),
 
   // Recovery and rebuilds: 150-169
 
   /** The only message that is handled although its sender runs another recovery plan. */
-  PLAN_NOTICE(150, 1, Flag.UNPROBED),
-  /**
-   * Request: the survey's id, and a node and version of the newest known metadata. Reply: a {@code
-   * NodeReport}.
-   */
-  SURVEY_NODE(151, 1),
-  /** Request: the plan. The empty reply follows when it is durable. */
-  PREPARE_PLAN(152, 1),
+  PLAN_NOTICE(150, 1, protobuf(PlanNotice.class), Flag.UNPROBED),
+  SURVEY_NODE(151, 1, protobuf(SurveyRequest.class), encodedBy("NodeReport")),
+  /** The reply follows when the plan is durable. */
+  PREPARE_PLAN(152, 1, protobuf(RecoveryPlan.class), EMPTY),
   /** Like {@link #PREPARE_PLAN}. Only the coordinator's own node gets it. */
-  START_PLAN(153, 1),
-  /**
-   * Reply: the epoch of the last rebuild, or 0, and then its {@code RebuildRecord.LinkVersions}.
-   */
-  READ_LINK(154, 1),
-  /**
-   * Request: whether to read out halves and in halves, and a position. Reply: the next position,
-   * then the halves.
-   */
-  SCAN_HALVES(155, 1, Flag.BULK),
-  /** Request: halves. Reply: those whose other half is absent. */
-  FIND_ORPHANS(156, 1, Flag.BULK),
-  /**
-   * Request: a version. Reply: the trimmed version, the tail version, the shard's position as in
-   * {@code BookmarkPositions} or 0, then some of the mirrors after that version.
-   */
-  READ_OUTBOX(157, 1, Flag.BULK),
-  /** Request: the source shard. Reply: the version of the target's last mirror from it. */
-  GET_RECEIVED_MIRROR_VERSION(158, 1),
+  START_PLAN(153, 1, protobuf(RecoveryPlan.class), EMPTY),
+  READ_LINK(154, 1, protobuf(RebuildRead.class), protobuf(LinkReply.class)),
+  SCAN_HALVES(155, 1, protobuf(RebuildRead.class), protobuf(HalfPage.class), Flag.BULK),
+  /** The reply has the halves whose other half is absent. */
+  FIND_ORPHANS(156, 1, protobuf(RebuildRead.class), protobuf(HalfPage.class), Flag.BULK),
+  READ_OUTBOX(157, 1, protobuf(RebuildRead.class), protobuf(OutboxPage.class), Flag.BULK),
+  GET_RECEIVED_MIRROR_VERSION(158, 1, fields("sourceShard:varint"), fields("version:varint")),
 
   // Retention: 170-179
 
-  INVALIDATE_TTLS(171, 1),
-  INVALIDATE_RETENTION_POLICY(172, 1),
-  /** Holds the sender's term, and the index and sequence of a floor that expires no change. */
-  FLOOR_REQUEST(173, 1),
-  /** Holds the sender's term, and the index that a checkpoint must include. */
-  CHECKPOINT_REQUEST(174, 1),
+  INVALIDATE_TTLS(171, 1, EMPTY, EMPTY),
+  INVALIDATE_RETENTION_POLICY(172, 1, EMPTY, EMPTY),
+  FLOOR_REQUEST(173, 1, protobuf(CleanupRequest.class)),
+  CHECKPOINT_REQUEST(174, 1, protobuf(CleanupRequest.class)),
 
   // Consumer groups, pins and credentials: 180-199
 
-  CHECK_GROUP_CLAIM(180, 1),
-  SET_GROUP_FILTER(181, 1),
-  OFFER_PINNED_FILE(185, 1),
-  READ_PINNED_CHUNK(186, 1, Flag.BULK),
-  RECORD_PIN_READ(187, 1),
-  GET_CREDENTIAL_DIGEST(190, 1),
+  CHECK_GROUP_CLAIM(180, 1, protobuf(SubscribeRequest.class), encodedBy("GroupDefinition")),
+  SET_GROUP_FILTER(181, 1, protobuf(FencedGroupChange.class), EMPTY),
+  OFFER_PINNED_FILE(185, 1, fields("index:varint"), encodedBy("PinnedFileOffer")),
+  READ_PINNED_CHUNK(186, 1, protobuf(ChunkRequest.class), encodedBy("ChunkReply"), Flag.BULK),
+  RECORD_PIN_READ(187, 1, fields("pinId:long"), EMPTY),
+  GET_CREDENTIAL_DIGEST(190, 1, EMPTY, fields("digest:long")),
 
   // Schema and searches: 200-209
 
-  /** Request: a committed {@code SchemaState}. */
-  ANNOUNCE_SCHEMA(200, 1),
-  /** Reply: a {@code SchemaProgress}. */
-  GET_SCHEMA_PROGRESS(201, 1),
-  /** Request: a committed {@code SchemaState}. Reply: the shard's history epoch. */
-  INSTALL_SCHEMA(202, 1),
-  /**
-   * Request: see {@code ShardSchemaHandler.readRules}. Reply: the recorded violation, if there is
-   * one.
-   */
-  PREPARE_SCHEMA(203, 1),
-  /**
-   * Request: see {@code ShardSchemaHandler.readRules}, then a {@code RowCursor} position. Reply:
-   * the next position, which is empty at the end of the shard, then violations.
-   */
-  VALIDATE_SCHEMA_PAGE(204, 1),
-  /** Request: {@code SearchEdgesRequest}. Reply: {@code SearchEdgesResponse}. */
-  SEARCH_EDGES(209, 1),
+  ANNOUNCE_SCHEMA(200, 1, encodedBy("SchemaState"), EMPTY),
+  GET_SCHEMA_PROGRESS(201, 1, EMPTY, encodedBy("SchemaProgress")),
+  INSTALL_SCHEMA(202, 1, encodedBy("SchemaState"), fields("historyEpoch:varint")),
+  /** The reply has the recorded violation, if there is one. */
+  PREPARE_SCHEMA(203, 1, protobuf(RolloutStep.class), protobuf(RolloutStepReply.class)),
+  VALIDATE_SCHEMA_PAGE(204, 1, protobuf(RolloutStep.class), protobuf(RolloutStepReply.class)),
+  SEARCH_EDGES(209, 1, protobuf(SearchEdgesRequest.class), protobuf(SearchEdgesResponse.class)),
 
   // Traversal index: 210-229
 
   /** See {@code FeedProbe}. */
-  INDEX_PROBE(210, 1, Flag.UNPROBED),
+  INDEX_PROBE(210, 1, UNPINNED, Flag.UNPROBED),
   /** See {@code FeedReport}. */
-  INDEX_REPORT(211, 1, Flag.UNPROBED),
+  INDEX_REPORT(211, 1, UNPINNED, Flag.UNPROBED),
   /** See {@code LogRequest}. */
-  READ_INDEX_LOG(212, 1, Flag.BULK),
+  READ_INDEX_LOG(212, 1, UNPINNED, UNPINNED, Flag.BULK),
   /** See {@code SnapshotRequest}. */
-  READ_INDEX_SNAPSHOT(213, 1, Flag.BULK),
-  /** Holds whether the sender's index is ready. */
-  INDEX_STATE(214, 1, Flag.UNPROBED),
-  /**
-   * Request: the fingerprint of a layout. Reply: the number of a {@code
-   * TraversalIndexStatus.State}.
-   */
-  GET_INDEX_STATE(215, 1),
+  READ_INDEX_SNAPSHOT(213, 1, UNPINNED, UNPINNED, Flag.BULK),
+  INDEX_STATE(214, 1, fields("isReady:boolean"), Flag.UNPROBED),
+  /** The reply is a {@code TraversalIndexStatus.State}. */
+  GET_INDEX_STATE(215, 1, fields("layoutFingerprint:long"), fields("stateNumber:varint")),
   ;
 
   private enum Flag {
@@ -274,10 +281,18 @@ public enum MessageType {
 
   private final int id;
   private final int featureLevel;
+  private final Format body;
+  private final @Nullable Format reply;
   private final boolean isBulk;
   private final boolean triggersProbe;
 
-  MessageType(int id, int featureLevel, Flag... flags) {
+  MessageType(int id, int featureLevel, Format body, Flag... flags) {
+    this(id, featureLevel, body, null, flags);
+  }
+
+  MessageType(int id, int featureLevel, Format body, @Nullable Format reply, Flag... flags) {
+    this.body = body;
+    this.reply = reply;
     this.id = id;
     this.featureLevel = featureLevel;
     this.isBulk = List.of(flags).contains(Flag.BULK);
@@ -294,6 +309,15 @@ public enum MessageType {
 
   public int featureLevel() {
     return featureLevel;
+  }
+
+  public Format body() {
+    return body;
+  }
+
+  /** Returns null unless this is a call. */
+  public @Nullable Format reply() {
+    return reply;
   }
 
   public boolean isBulk() {

@@ -126,13 +126,8 @@ final class Network {
   }
 
   void sendBatch(int senderId, int receiverId, byte[] batch, long sendDelayNs) {
-    WireReader reader = new WireReader(batch);
-    while (observer != null && reader.hasRemaining()) {
-      int bodyOffset = reader.position() + 2 * Integer.BYTES;
-      int typeId = skipMessage(reader);
-      observer.onMessageSent(
-          senderId, typeId, new WireReader(batch, bodyOffset, reader.position() - bodyOffset));
-    }
+    showMessages(senderId, batch, observer);
+    showMessages(senderId, batch, cluster.formatChecker);
     Link link = links[senderId][receiverId];
     if (link.cutCount > 0 || scheduler.drawChance(lossProbability)) {
       return;
@@ -159,6 +154,16 @@ final class Network {
       scheduler.scheduleRandomly(
           LONG_DELAY_NS,
           () -> deliverBatch(senderId, receiverId, removeMessages(batch, Routes::mayHoldCall)));
+    }
+  }
+
+  private static void showMessages(int senderId, byte[] batch, @Nullable Observer observer) {
+    WireReader reader = new WireReader(batch);
+    while (observer != null && reader.hasRemaining()) {
+      int bodyOffset = reader.position() + 2 * Integer.BYTES;
+      int typeId = skipMessage(reader);
+      observer.onMessageSent(
+          senderId, typeId, new WireReader(batch, bodyOffset, reader.position() - bodyOffset));
     }
   }
 

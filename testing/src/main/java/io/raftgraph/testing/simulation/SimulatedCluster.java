@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,6 +38,12 @@ final class SimulatedCluster implements AutoCloseable {
   final Network network;
   final CommitObserver observer;
   final LogCopies logCopies;
+
+  /** Null in a scripted test, which may send any bytes. */
+  final @Nullable FormatChecker formatChecker;
+
+  /** The highest feature level that a node has had in its map. */
+  int highestFeatureLevel;
 
   /** Whether a node has read a wall clock that differed from true time. */
   boolean hasReadWrongClock;
@@ -61,6 +68,7 @@ final class SimulatedCluster implements AutoCloseable {
     Map<String, String> values = new HashMap<>(Map.of("query.list_cache.size", "1KiB"));
     values.putAll(profile.settings());
     settings = new Settings(values, Engine.SETTINGS);
+    formatChecker = profile.faults().isEmpty() ? null : new FormatChecker(this);
     network = new Network(this, scheduler);
     observer = new CommitObserver(scheduler, profile.shardCount(), coverage);
     logCopies = new LogCopies(this);

@@ -94,14 +94,19 @@ final class SimulatedProcess implements Platform {
           engine = factory.get();
           for (EngineLoop loop : getLoops()) {
             getEngine().getReplicas(loop).addListener(cluster.observer);
-            cluster.observer.observePlans(loop.getTopology().getClusterMap());
-            getEngine()
-                .getMetadataStore(loop)
-                .addListener(
-                    () -> cluster.observer.observePlans(loop.getTopology().getClusterMap()));
+            if (cluster.formatChecker != null) {
+              getEngine().getReplicas(loop).addListener(cluster.formatChecker);
+            }
+            observeMap(loop.getTopology());
+            getEngine().getMetadataStore(loop).addListener(() -> observeMap(loop.getTopology()));
             wakeLoop(loop.getIndex());
           }
         });
+  }
+
+  private void observeMap(Topology topology) {
+    cluster.observer.observePlans(topology.getClusterMap());
+    cluster.highestFeatureLevel = Math.max(cluster.highestFeatureLevel, topology.getFeatureLevel());
   }
 
   Engine getEngine() {

@@ -2,11 +2,32 @@ package io.raftgraph.testing.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.raftgraph.engine.wire.MessageType;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class SimulationTest {
+  /** The envelopes of calls, and the types that only scripted tests or servers send to a peer. */
+  private static final EnumSet<MessageType> UNSIMULATED_TYPES =
+      EnumSet.of(
+          MessageType.CALL,
+          MessageType.REPLY,
+          MessageType.MEMBERS_QUERY,
+          MessageType.MEMBERS_REPORT,
+          MessageType.DISK_STALL,
+          MessageType.RECLAIM_MEMORY,
+          MessageType.BULK_SHARD_READ,
+          MessageType.FIND_TIME,
+          MessageType.GET_GROUP,
+          MessageType.LIST_GROUPS,
+          MessageType.LOSS_REPORT,
+          MessageType.START_PLAN,
+          MessageType.SET_GROUP_FILTER,
+          MessageType.GET_CREDENTIAL_DIGEST,
+          MessageType.SEARCH_EDGES);
+
   private static final int SEED_COUNT = 1000;
 
   @Test
@@ -17,6 +38,9 @@ class SimulationTest {
     assertThat(runner.getFailures()).as("replay with bin/simulate --seed SEED").isEmpty();
     Map<String, Long> coverage = runner.getCoverage();
     coverage.values().removeIf(count -> count == 0);
+    for (MessageType type : EnumSet.complementOf(UNSIMULATED_TYPES)) {
+      assertThat(coverage).containsKey("format." + type);
+    }
     for (Fault fault : Fault.values()) {
       assertThat(coverage).containsKey("fault." + fault);
     }

@@ -42,7 +42,7 @@ public record FetchReply(ResumeToken position, long nextIndex, Progress progress
     }
   }
 
-  private void writeTo(WireWriter output) {
+  void writeTo(WireWriter output) {
     position.writeTo(output);
     items.writeDelimited(
         output.writeVarint(nextIndex).writeByte(PROGRESS_BY_CODE.indexOf(progress)));
