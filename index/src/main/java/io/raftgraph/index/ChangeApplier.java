@@ -10,7 +10,6 @@ import io.raftgraph.index.dictionary.DictionaryCursor;
 import io.raftgraph.index.list.Columns;
 import io.raftgraph.index.list.EdgeBuffer;
 import io.raftgraph.index.list.ListCursor;
-import io.raftgraph.index.list.ListEditor;
 import io.raftgraph.index.list.ListFormat;
 import io.raftgraph.index.record.VertexRecords;
 
@@ -19,64 +18,57 @@ final class ChangeApplier {
   /** A list of at most this degree is scanned for an edge, and gets no identities. */
   private static final int MAX_SCANNED_DEGREE = 256;
 
-  private final PartStorage storage;
+  private final PartEditor editor;
   private final ListCursor cursor;
-  private final ListEditor editor;
-  private final EdgeBuffer inserted = new EdgeBuffer();
 
   /** Of the owner and the neighbor. */
   private final long[] hashes = new long[2];
 
-  ChangeApplier(PartStorage storage) {
-    this.storage = storage;
-    cursor = storage.cursor;
-    editor = new ListEditor(storage.records.getArena(), storage.records::retireObject);
+  ChangeApplier(PartEditor editor, ListCursor cursor) {
+    this.editor = editor;
+    this.cursor = cursor;
   }
 
   void applyChange(ChangeView change) {
     if (!change.isVertex()) {
-      IndexedLabel label = storage.layout.findEdgeLabel(change.label);
+      IndexedLabel label = editor.layout.findEdgeLabel(change.label);
       if (label != null && label.hasDirection(change.getDirection())) {
         applyEdgeChange(change, label);
       }
     } else if (change.isPut()) {
-      storage.putVertex(change.source, change.getVertexVersion(), change.after);
+      editor.putVertex(change.source, change.getVertexVersion(), change.after);
     } else {
       deleteRow(change.source);
     }
   }
 
-  void clearBuffers() {
-    inserted.clearBuffers();
-    editor.clearBuffers();
-  }
-
   private void deleteRow(Slice id) {
-    int vertex = storage.findOwner(id, storage.hashOwner(id));
-    if (vertex != NO_VERTEX && storage.findSection(vertex, VertexRecords.ROW_SECTION) != 0) {
-      storage.section.clear();
-      storage.putSection(vertex, VertexRecords.ROW_SECTION);
-      storage.rowCount--;
+    int vertex = editor.findOwner(id, editor.hashOwner(id));
+    if (vertex != NO_VERTEX && editor.findSection(vertex, VertexRecords.ROW_SECTION) != 0) {
+      editor.section.clear();
+      editor.putSection(vertex, VertexRecords.ROW_SECTION);
+      editor.getPart().rowCount--;
     }
   }
 
   private void applyEdgeChange(ChangeView change, IndexedLabel label) {
+    PartStorage part = editor.getPart();
     boolean isPut = change.isPut();
-    hashes[0] = storage.hashOwner(change.getOwner());
+    hashes[0] = editor.hashOwner(change.getOwner());
     hashes[1] = DictionaryCursor.hashVertex(change.getNeighbor());
-    storage.ids.prefetchLookups(hashes, hashes.length);
+    editor.ids.prefetchLookups(hashes, hashes.length);
     int owner =
         isPut
-            ? storage.acquireOwner(change.getOwner(), hashes[0])
-            : storage.findOwner(change.getOwner(), hashes[0]);
+            ? editor.acquireOwner(change.getOwner(), hashes[0])
+            : editor.findOwner(change.getOwner(), hashes[0]);
     if (owner == NO_VERTEX) {
       return;
     }
     int sectionId = VertexRecords.getListSection(label, change.getDirection());
-    long list = storage.findSection(owner, sectionId);
+    long list = editor.findSection(owner, sectionId);
     cursor.open(list, VertexRecords.getColumnCount(label));
     int position =
-        cursor.searchPosition(change.timestampMs, change.getNeighbor(), change.key, storage.ids);
+        cursor.searchPosition(change.timestampMs, change.getNeighbor(), change.key, editor.ids);
     int removedRank = position >= 0 ? position : NO_RANK;
     // A put without a before image adds an edge that the shard knows to be absent.
     if (position < 0 && (change.hasBefore || !isPut)) {
@@ -88,24 +80,24 @@ final class ChangeApplier {
 
     int neighbor;
     if (removedRank == NO_RANK) {
-      neighbor = storage.ids.acquireVertex(change.getNeighbor(), hashes[1]);
-      storage.halfCount++;
+      neighbor = editor.ids.acquireVertex(change.getNeighbor(), hashes[1]);
+      part.halfCount++;
     } else {
       cursor.moveTo(removedRank);
       neighbor = cursor.getNeighbor();
     }
     if (ListFormat.hasIdentities(list)) {
-      long identityHash = PartStorage.hashIdentity(owner, sectionId, neighbor, change.key);
+      long identityHash = PartEditor.hashIdentity(owner, sectionId, neighbor, change.key);
       if (removedRank != NO_RANK) {
-        storage.identities.removeEntry(identityHash, cursor.getTimestampMs());
+        part.identities.removeEntry(identityHash, cursor.getTimestampMs());
       }
       if (isPut) {
-        storage.identities.addEntry(identityHash, change.timestampMs);
+        part.identities.addEntry(identityHash, change.timestampMs);
       }
     }
-    inserted.reset(VertexRecords.getColumnCount(label));
+    EdgeBuffer inserted = editor.inserted.reset(VertexRecords.getColumnCount(label));
     if (isPut) {
-      storage.encodeEdge(
+      editor.encodeEdge(
           label, change.key, change.timestampMs, change.edgeVersion, change.after, inserted);
       inserted.setValue(0, Columns.NEIGHBOR, neighbor);
     }
@@ -113,27 +105,30 @@ final class ChangeApplier {
     if (removedRank != NO_RANK && removedRank < insertedRank) {
       insertedRank--;
     }
-    editor.editList(list, removedRank, inserted, insertedRank, storage.section);
-    storage.putList(owner, sectionId);
+    editor.lists.editList(list, removedRank, inserted, insertedRank, editor.section);
+    editor.putList(owner, sectionId);
     if (!isPut) {
-      storage.records.retireVertex(neighbor);
-      storage.halfCount--;
+      part.records.retireVertex(neighbor);
+      part.halfCount--;
     }
   }
 
   /** Returns the rank of the edge of {@code change}, which has another timestamp, or NO_RANK. */
   private int findMovedEdge(ChangeView change, int owner, int sectionId, long list) {
-    int neighbor = storage.ids.findVertex(change.getNeighbor(), hashes[1]);
+    int neighbor = editor.ids.findVertex(change.getNeighbor(), hashes[1]);
     if (neighbor == NO_VERTEX) {
       return NO_RANK;
     }
     if (cursor.getDegree() <= MAX_SCANNED_DEGREE && !ListFormat.hasIdentities(list)) {
       return cursor.scanForEdge(neighbor, change.key);
     }
-    storage.ensureIdentities(owner, sectionId, list);
-    return storage.identities.searchEntries(
-        PartStorage.hashIdentity(owner, sectionId, neighbor, change.key),
-        timestampMs ->
-            cursor.searchPosition(timestampMs, change.getNeighbor(), change.key, storage.ids));
+    editor.ensureIdentities(owner, sectionId, list);
+    return editor
+        .getPart()
+        .identities
+        .searchEntries(
+            PartEditor.hashIdentity(owner, sectionId, neighbor, change.key),
+            timestampMs ->
+                cursor.searchPosition(timestampMs, change.getNeighbor(), change.key, editor.ids));
   }
 }

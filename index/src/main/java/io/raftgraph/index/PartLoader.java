@@ -50,11 +50,8 @@ public final class PartLoader {
 
   public void addVertex(Slice id, long version, Slice properties) {
     finishList();
-    storage.guard.enter();
-    try {
-      storage.putVertex(id, version, properties);
-    } finally {
-      storage.guard.exit();
+    try (PartEditor editor = part.beginEdit()) {
+      editor.putVertex(id, version, properties);
     }
   }
 
@@ -67,22 +64,19 @@ public final class PartLoader {
       long timestampMs,
       long version,
       Slice properties) {
-    IndexedLabel edgeLabel = storage.layout.findEdgeLabel(labelName);
+    IndexedLabel edgeLabel = part.index.getLayout().findEdgeLabel(labelName);
     if (edgeLabel != null && edgeLabel.hasDirection(edgeDirection)) {
       prepareEdge(ownerId, edgeLabel, edgeDirection, neighbor, timestampMs);
-      storage.encodeEdge(edgeLabel, key, timestampMs, version, properties, edges);
+      part.index.getEditor().encodeEdge(edgeLabel, key, timestampMs, version, properties, edges);
     }
   }
 
   /** Adds a row that {@link IndexedVertexCursor#getStoredRow} returned for an equal layout. */
   public void addStoredRow(Slice id, Slice storedRow) {
     finishList();
-    storedRow.writeTo(storage.section.clear());
-    storage.guard.enter();
-    try {
-      storage.putRow(id);
-    } finally {
-      storage.guard.exit();
+    try (PartEditor editor = part.beginEdit()) {
+      storedRow.writeTo(editor.section.clear());
+      editor.putRow(id);
     }
   }
 
@@ -121,7 +115,6 @@ public final class PartLoader {
       long timestampMs) {
     if (edgeLabel != label || edgeDirection != direction || !ownerId.equals(owner)) {
       finishList();
-      storage.hashOwner(ownerId);
       ownerId.writeTo(ownerBuffer.clear());
       owner.wrap(ownerBuffer);
       label = edgeLabel;
@@ -144,17 +137,14 @@ public final class PartLoader {
   }
 
   private void acquireNeighbors() {
-    storage.guard.enter();
-    try {
-      storage.ids.prefetchLookups(hashes, edges.getEdgeCount());
+    try (PartEditor editor = part.beginEdit()) {
+      editor.ids.prefetchLookups(hashes, edges.getEdgeCount());
       neighborInput.wrap(neighborIds.array(), 0, neighborIds.size());
       for (int index = 0; index < edges.getEdgeCount(); index++) {
         neighborId.readDelimited(neighborInput);
         edges.setValue(
-            index, Columns.NEIGHBOR, storage.ids.acquireVertex(neighborId, hashes[index]));
+            index, Columns.NEIGHBOR, editor.ids.acquireVertex(neighborId, hashes[index]));
       }
-    } finally {
-      storage.guard.exit();
     }
     storage.halfCount += edges.getEdgeCount();
     neighborIds.clear();
@@ -168,16 +158,13 @@ public final class PartLoader {
     int sectionId = VertexRecords.getListSection(label, direction);
     label = null;
     acquireNeighbors();
-    builder.finishList(edges, storage.section.clear());
-    storage.guard.enter();
-    try {
-      int vertex = storage.acquireOwner(owner, storage.hashOwner(owner));
-      if (storage.findSection(vertex, sectionId) != 0) {
+    try (PartEditor editor = part.beginEdit()) {
+      builder.finishList(edges, editor.section.clear());
+      int vertex = editor.acquireOwner(owner, editor.hashOwner(owner));
+      if (editor.findSection(vertex, sectionId) != 0) {
         throw new IllegalArgumentException("the edges of a list must be loaded consecutively");
       }
-      storage.putList(vertex, sectionId);
-    } finally {
-      storage.guard.exit();
+      editor.putList(vertex, sectionId);
     }
   }
 

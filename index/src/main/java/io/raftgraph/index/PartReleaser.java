@@ -1,5 +1,6 @@
 package io.raftgraph.index;
 
+import io.raftgraph.index.dictionary.VertexDictionary;
 import io.raftgraph.index.list.ListCursor;
 import io.raftgraph.index.memory.Epochs;
 import io.raftgraph.index.record.RecordTable;
@@ -14,6 +15,7 @@ final class PartReleaser {
 
   private final PartStorage storage;
   private final Epochs epochs;
+  private final VertexDictionary dictionary;
   private final long dropEpoch;
 
   /** Set once all references are released. */
@@ -27,26 +29,27 @@ final class PartReleaser {
   private int rank;
 
   /** No new reader can reach the part. */
-  PartReleaser(PartStorage storage, Epochs epochs) {
+  PartReleaser(TraversalIndex index, PartStorage storage) {
     this.storage = storage;
-    this.epochs = epochs;
+    epochs = index.epochs;
+    dictionary = index.dictionary;
     dropEpoch = epochs.advanceEpoch();
   }
 
   /** Returns whether the memory is freed, including that of the ids which only this part used. */
   boolean isReleased() {
-    return isMemoryFreed && !storage.dictionary.hasRetiredMemory(releaseEpoch);
+    return isMemoryFreed && !dictionary.hasRetiredMemory(releaseEpoch);
   }
 
   /** Returns whether more work can be done at once. */
-  boolean releaseMemory(int workLimit) {
+  boolean releaseMemory(PartEditor editor, int workLimit) {
     if (isMemoryFreed
         || storage.records.getRetiredCount() > 0
         || epochs.getOldestEpoch(storage.shard) <= dropEpoch) {
       return false;
     }
     if (releaseEpoch == NO_EPOCH) {
-      if (releaseReferences(workLimit)) {
+      if (releaseReferences(editor, workLimit)) {
         releaseEpoch = epochs.advanceEpoch();
         storage.identities.freeMemory();
       }
@@ -57,7 +60,7 @@ final class PartReleaser {
   }
 
   /** Returns whether the sweep is complete. */
-  private boolean releaseReferences(int workLimit) {
+  private boolean releaseReferences(PartEditor editor, int workLimit) {
     RecordTable records = storage.records;
     for (long work = 0; work < workLimit; ) {
       if (vertexIndex == records.getIndexLimit()) {
@@ -65,12 +68,12 @@ final class PartReleaser {
       }
       long record = records.getLatestRecord(vertexIndex);
       if (sectionIndex < VertexRecords.getSectionCount(record)) {
-        work += 1 + releaseNeighbors(record, workLimit);
+        work += 1 + releaseNeighbors(editor, record, workLimit);
       } else {
         // An empty head costs almost nothing, so only one in a cache line counts.
         work += vertexIndex % Long.BYTES == 0 ? 1 : 0;
         if (records.hasHead(vertexIndex)) {
-          storage.ids.releaseVertex(storage.dictionary.getVertex(storage.shard, vertexIndex));
+          editor.ids.releaseVertex(dictionary.getVertex(storage.shard, vertexIndex));
         }
         vertexIndex++;
         sectionIndex = 0;
@@ -80,24 +83,24 @@ final class PartReleaser {
   }
 
   /** Returns the number of references that it has released. */
-  private int releaseNeighbors(long record, int maxCount) {
+  private int releaseNeighbors(PartEditor editor, long record, int maxCount) {
     int sectionId = VertexRecords.getSectionId(record, sectionIndex);
     if (sectionId == VertexRecords.ROW_SECTION) {
       sectionIndex++;
       return 0;
     }
-    ListCursor cursor = storage.cursor;
+    ListCursor cursor = editor.cursor;
     cursor.open(
         VertexRecords.getSectionAddress(record, sectionIndex),
-        VertexRecords.getColumnCount(VertexRecords.getListLabel(storage.layout, sectionId)));
+        VertexRecords.getColumnCount(VertexRecords.getListLabel(editor.layout, sectionId)));
     int count = Math.min(maxCount, cursor.getDegree() - rank);
     for (int offset = 0; offset < count; offset++) {
       cursor.moveTo(rank + offset);
-      storage.ids.prefetchKey(cursor.getNeighbor());
+      editor.ids.prefetchKey(cursor.getNeighbor());
     }
     for (int offset = 0; offset < count; offset++) {
       cursor.moveTo(rank + offset);
-      storage.ids.releaseVertex(cursor.getNeighbor());
+      editor.ids.releaseVertex(cursor.getNeighbor());
     }
     rank += count;
     if (rank == cursor.getDegree()) {

@@ -1,168 +1,25 @@
 package io.raftgraph.index;
 
-import static io.raftgraph.index.dictionary.VertexDictionary.NO_VERTEX;
-
-import io.raftgraph.graph.schema.IndexLayout;
-import io.raftgraph.graph.schema.IndexedLabel;
-import io.raftgraph.graph.store.KeyCodec;
-import io.raftgraph.graph.store.PropertyReader;
-import io.raftgraph.graph.store.Slice;
-import io.raftgraph.graph.store.VertexIds;
-import io.raftgraph.index.dictionary.DictionaryCursor;
-import io.raftgraph.index.dictionary.VertexDictionary;
-import io.raftgraph.index.list.EdgeBuffer;
 import io.raftgraph.index.list.IdentityTable;
-import io.raftgraph.index.list.ListCursor;
-import io.raftgraph.index.list.ListFormat;
-import io.raftgraph.index.memory.Epochs;
 import io.raftgraph.index.memory.MemoryAccount;
 import io.raftgraph.index.record.RecordTable;
-import io.raftgraph.index.record.StoredProperties;
-import io.raftgraph.index.record.VertexRecords;
-import io.raftgraph.protocol.ShardRouting;
-import io.raftgraph.protocol.wire.WireWriter;
-import java.util.Arrays;
 
-/**
- * The memory of one part, and the steps that applying and loading share. It belongs to the part's
- * writer, which enters {@link #guard} around each operation.
- */
+/** The memory of one part. It belongs to the part's writer. */
 final class PartStorage {
-  /** A list gets identities at this degree at the latest, which bounds the pause to add them. */
-  private static final int MAX_DEGREE_WITHOUT_IDENTITIES = 16_384;
-
   final int shard;
-  final IndexLayout layout;
   final MemoryAccount account;
-  final Epochs.Guard guard;
-  final VertexDictionary dictionary;
-  final DictionaryCursor ids;
   final RecordTable records;
   final IdentityTable identities;
-  final ListCursor cursor = new ListCursor();
-
-  /** The content for {@link #putSection}. */
-  final WireWriter section = new WireWriter();
 
   long rowCount;
   long halfCount;
 
-  private final int shardCount;
-  private final PropertyReader properties = new PropertyReader();
-  private final Slice vertexLabel = new Slice();
-
   PartStorage(TraversalIndex index, int shard) {
     this.shard = shard;
-    shardCount = index.getShardCount();
-    layout = index.getLayout();
     account = new MemoryAccount(index.account);
-    guard = index.epochs.createGuard(Epochs.DICTIONARY_SCOPE);
-    dictionary = index.dictionary;
-    ids = new DictionaryCursor(dictionary);
-    records = new RecordTable(shard, account, index.epochs, ids::releaseVertex);
+    records =
+        new RecordTable(
+            shard, account, index.epochs, vertex -> index.getEditor().ids.releaseVertex(vertex));
     identities = new IdentityTable(account);
-  }
-
-  /** Returns the hash of {@code owner}, which must belong to this shard. */
-  long hashOwner(Slice owner) {
-    long hash = DictionaryCursor.hashVertex(owner);
-    int ownerShard = ShardRouting.getShard(hash, shardCount);
-    if (ownerShard != shard) {
-      throw new IllegalArgumentException(
-          "a vertex of shard %d was given to the part of shard %d".formatted(ownerShard, shard));
-    }
-    return hash;
-  }
-
-  /** Returns the id of a vertex that has a head in this part, or {@code NO_VERTEX}. */
-  int findOwner(Slice owner, long hash) {
-    int vertex = ids.findVertex(owner, hash);
-    return vertex != NO_VERTEX && records.hasHead(dictionary.getIndex(vertex)) ? vertex : NO_VERTEX;
-  }
-
-  /** Returns the id of a vertex for which the caller then puts a non-empty section. */
-  int acquireOwner(Slice owner, long hash) {
-    int vertex = findOwner(owner, hash);
-    return vertex == NO_VERTEX ? ids.acquireVertex(owner, hash) : vertex;
-  }
-
-  /** Returns the address of the latest content of a section, or 0. */
-  long findSection(int vertex, int sectionId) {
-    return VertexRecords.findSection(
-        records.getLatestRecord(dictionary.getIndex(vertex)), sectionId);
-  }
-
-  void putSection(int vertex, int sectionId) {
-    records.putSection(vertex, dictionary.getIndex(vertex), sectionId, section);
-  }
-
-  /** Like {@link #putSection}, for a list. */
-  void putList(int vertex, int sectionId) {
-    putSection(vertex, sectionId);
-    long list = findSection(vertex, sectionId);
-    if (ListFormat.getDegree(list) > MAX_DEGREE_WITHOUT_IDENTITIES) {
-      ensureIdentities(vertex, sectionId, list);
-    }
-  }
-
-  /** Adds the edges of the tree {@code list} to {@link #identities}, unless it has them. */
-  void ensureIdentities(int vertex, int sectionId, long list) {
-    if (ListFormat.hasIdentities(list)) {
-      return;
-    }
-    ListFormat.markIdentities(list);
-    cursor.open(list, VertexRecords.getColumnCount(VertexRecords.getListLabel(layout, sectionId)));
-    for (int rank = 0; rank < cursor.getDegree(); rank++) {
-      cursor.moveTo(rank);
-      identities.addEntry(
-          hashIdentity(vertex, sectionId, cursor.getNeighbor(), cursor.getKey()),
-          cursor.getTimestampMs());
-    }
-  }
-
-  static long hashIdentity(int vertex, int sectionId, int neighbor, Slice key) {
-    return IdentityTable.hashIdentity(((long) vertex << Byte.SIZE) | sectionId, neighbor, key);
-  }
-
-  /** Stores a row, unless the layout lacks its label. */
-  void putVertex(Slice id, long version, Slice encodedProperties) {
-    IndexedLabel label = layout.findVertexLabel(VertexIds.getLabel(id, vertexLabel));
-    if (label != null) {
-      section.clear().writeByte(label.getOrdinal()).writeVarint(version);
-      StoredProperties.encodeProperties(label, properties.wrap(encodedProperties), null, section);
-      putRow(id);
-    }
-  }
-
-  /** Stores {@link #section} as the row of {@code id}. */
-  void putRow(Slice id) {
-    int vertex = acquireOwner(id, hashOwner(id));
-    rowCount += findSection(vertex, VertexRecords.ROW_SECTION) == 0 ? 1 : 0;
-    putSection(vertex, VertexRecords.ROW_SECTION);
-  }
-
-  /**
-   * Appends an edge, but for its neighbor. Its tail is its key, its version if whole, and entries.
-   */
-  void encodeEdge(
-      IndexedLabel label,
-      Slice key,
-      long timestampMs,
-      long version,
-      Slice encodedProperties,
-      EdgeBuffer edges) {
-    WireWriter tail = edges.beginEdge(timestampMs);
-    KeyCodec.encodeKey(key, tail);
-    if (label.isWhole()) {
-      tail.writeVarint(version);
-    }
-    StoredProperties.encodeProperties(label, properties.wrap(encodedProperties), edges, tail);
-    edges.endEdge();
-  }
-
-  void clearBuffers() {
-    ids.clearBuffers();
-    cursor.clearBuffers();
-    Arrays.fill(section.array(), (byte) 0);
   }
 }

@@ -24,7 +24,6 @@ public final class PartWriter implements AutoCloseable {
   final TraversalIndex index;
   final PartStorage storage;
 
-  private final ChangeApplier applier;
   private final Compactor compactor;
   private final EntryDecoder decoder = new EntryDecoder();
 
@@ -33,7 +32,7 @@ public final class PartWriter implements AutoCloseable {
   private @Nullable PartReleaser releaser;
   private int unpublishedChangeCount;
 
-  /** Whether heap buffers may hold deleted data. */
+  /** Whether the buffers of a {@link PartEditor} may hold deleted data. */
   private boolean hasDeleted;
 
   private boolean hasCompactionPermit;
@@ -42,7 +41,6 @@ public final class PartWriter implements AutoCloseable {
   PartWriter(TraversalIndex index, int shard) {
     this.index = index;
     storage = new PartStorage(index, shard);
-    applier = new ChangeApplier(storage);
     compactor = new Compactor(storage.records);
   }
 
@@ -92,11 +90,8 @@ public final class PartWriter implements AutoCloseable {
     checkWritable();
     unpublishedChangeCount++;
     hasDeleted |= !change.isPut();
-    storage.guard.enter();
-    try {
-      applier.applyChange(change);
-    } finally {
-      storage.guard.exit();
+    try (PartEditor editor = beginEdit()) {
+      editor.applyChange(change);
     }
   }
 
@@ -137,20 +132,16 @@ public final class PartWriter implements AutoCloseable {
     }
     boolean hasMoreWork = reclaimItems(workLimit) > 0;
     if (releaser != null) {
-      storage.guard.enter();
-      try {
-        hasMoreWork |= releaser.releaseMemory(workLimit);
-      } finally {
-        storage.guard.exit();
+      try (PartEditor editor = beginEdit()) {
+        hasMoreWork |= releaser.releaseMemory(editor, workLimit);
       }
     } else if (loader == null && publishedState != null) {
       hasMoreWork |= compactRecords(workLimit);
     }
-    hasMoreWork |= storage.dictionary.reclaimMemory(workLimit);
-    if (hasDeleted && !hasMoreWork && loader == null) {
+    hasMoreWork |= index.dictionary.reclaimMemory(workLimit);
+    if (hasDeleted && !hasMoreWork) {
       hasDeleted = storage.records.getRetiredCount() > 0;
-      storage.clearBuffers();
-      applier.clearBuffers();
+      index.getEditor().clearBuffers();
     }
     if (releaser != null && releaser.isReleased()) {
       close();
@@ -171,7 +162,7 @@ public final class PartWriter implements AutoCloseable {
     }
     withdrawState();
     storage.records.startNextVersion();
-    releaser = new PartReleaser(storage, index.epochs);
+    releaser = new PartReleaser(index, storage);
   }
 
   public boolean isReleased() {
@@ -189,9 +180,12 @@ public final class PartWriter implements AutoCloseable {
       withdrawState();
       storage.records.freeMemory(Integer.MAX_VALUE);
       storage.identities.freeMemory();
-      storage.guard.close();
       index.writers.remove(this);
     }
+  }
+
+  PartEditor beginEdit() {
+    return index.getEditor().beginEdit(storage);
   }
 
   void beginLoad(PartLoader newLoader) {
@@ -235,16 +229,13 @@ public final class PartWriter implements AutoCloseable {
   }
 
   private boolean isIndexedHalf() {
-    IndexedLabel label = storage.layout.findEdgeLabel(decoder.edgeLabel());
+    IndexedLabel label = index.getLayout().findEdgeLabel(decoder.edgeLabel());
     return label != null && label.hasDirection(decoder.change().getDirection());
   }
 
   private int reclaimItems(int maxCount) {
-    storage.guard.enter();
-    try {
+    try (PartEditor _ = beginEdit()) {
       return storage.records.reclaimItems(maxCount);
-    } finally {
-      storage.guard.exit();
     }
   }
 

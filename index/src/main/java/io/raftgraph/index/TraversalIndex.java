@@ -30,6 +30,8 @@ public final class TraversalIndex implements AutoCloseable {
   /** Held by the one part that is being compacted, because it needs memory for two copies. */
   final Semaphore compactionPermit = new Semaphore(1);
 
+  private final ThreadLocal<PartEditor> editors =
+      ThreadLocal.withInitial(() -> new PartEditor(this));
   private final IndexLayout layout;
   private final long memoryLimitBytes;
 
@@ -94,5 +96,11 @@ public final class TraversalIndex implements AutoCloseable {
   public void close() {
     writers.forEach(PartWriter::close);
     dictionary.freeMemory();
+    editors.remove();
+  }
+
+  /** Returns the editor of the calling thread. */
+  PartEditor getEditor() {
+    return editors.get();
   }
 }

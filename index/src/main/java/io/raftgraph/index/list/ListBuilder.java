@@ -11,7 +11,7 @@ public final class ListBuilder {
   private int maxHeight = -1;
 
   public ListBuilder(ObjectArena arena) {
-    tree = new TreeWriter(arena);
+    tree = new TreeWriter(() -> arena);
   }
 
   /** Returns whether {@code edges} fill a leaf, with room for a few more. */

@@ -7,6 +7,7 @@ import io.raftgraph.index.memory.References;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.Arrays;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +21,7 @@ public final class ListEditor {
   private final LongConsumer retirer;
   private final LeafSplicer splicer = new LeafSplicer();
   private final WireWriter splicedLeaf = new WireWriter();
-  private final ObjectArena arena;
+  private final Supplier<ObjectArena> arena;
   private final EdgeBuffer edges = new EdgeBuffer();
 
   private int columnCount;
@@ -30,8 +31,11 @@ public final class ListEditor {
   private int height;
   private int degree;
 
-  /** {@code retirer} gets each node that the new version does not share. */
-  public ListEditor(ObjectArena arena, LongConsumer retirer) {
+  /**
+   * {@code arena} returns that of the list being edited. {@code retirer} gets each node that the
+   * new version does not share.
+   */
+  public ListEditor(Supplier<ObjectArena> arena, LongConsumer retirer) {
     tree = new TreeWriter(arena);
     this.arena = arena;
     this.retirer = retirer;
@@ -139,7 +143,7 @@ public final class ListEditor {
         leaf, columnCount, removedIndex, inserted, index, ListFormat.MAX_LEAF_BYTES, splicedLeaf)) {
       tree.getLevel(0)
           .addEntry(
-              arena.storeObject(splicedLeaf),
+              arena.get().storeObject(splicedLeaf),
               splicer.getNewestTimestampMs(splicedLeaf),
               splicedLeaf.array()[0]);
       return;

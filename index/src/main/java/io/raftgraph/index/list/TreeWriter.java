@@ -5,16 +5,17 @@ import static io.raftgraph.index.list.ListFormat.MAX_CHILD_COUNT;
 import io.raftgraph.index.memory.ObjectArena;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.Arrays;
+import java.util.function.Supplier;
 
 /** Stores the new nodes of one list, from the leaves up. Reusable. */
 final class TreeWriter {
-  private final ObjectArena arena;
+  private final Supplier<ObjectArena> arena;
   private final WireWriter leafBuffer = new WireWriter();
 
   /** By height: the stored nodes that have no parent yet. */
   private final NodeBuffer[] levels = new NodeBuffer[ListFormat.MAX_HEIGHT + 1];
 
-  TreeWriter(ObjectArena arena) {
+  TreeWriter(Supplier<ObjectArena> arena) {
     this.arena = arena;
     Arrays.setAll(levels, _ -> new NodeBuffer());
   }
@@ -49,7 +50,7 @@ final class TreeWriter {
       edges.encodeLeaf(start, end, leafBuffer.clear());
       if (count == 1 || leafBuffer.size() <= ListFormat.MAX_LEAF_BYTES) {
         levels[0].addEntry(
-            arena.storeObject(leafBuffer), edges.getValue(start, Columns.TIMESTAMP), count);
+            arena.get().storeObject(leafBuffer), edges.getValue(start, Columns.TIMESTAMP), count);
         return;
       }
     }
@@ -66,7 +67,7 @@ final class TreeWriter {
       children.storeNode(
           parent * childCount / parentCount,
           (parent + 1) * childCount / parentCount,
-          arena,
+          arena.get(),
           levels[height + 1]);
     }
     children.clear();

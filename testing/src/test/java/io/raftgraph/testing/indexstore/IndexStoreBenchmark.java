@@ -57,6 +57,7 @@ public final class IndexStoreBenchmark {
   /** The payments of 3 ms at 60,000 a second; each shard gets one entry for them. */
   private static final int BATCH_PAYMENT_COUNT = 180;
 
+  private static final int CATCH_UP_PAYMENT_COUNT = 100_000;
   private static final int BATCHES_PER_MAINTENANCE = 32;
   private static final int ROUND_BATCH_COUNT = 1500;
   private static final int ROUND_COUNT = Integer.getInteger("rounds", 5);
@@ -98,6 +99,9 @@ public final class IndexStoreBenchmark {
     for (int round = 0; round < ROUND_COUNT; round++) {
       benchmark.runRound();
     }
+    for (int round = 0; round < ROUND_COUNT; round++) {
+      benchmark.runCatchUp();
+    }
     benchmark.printMemory("after " + benchmark.nextPayment + " payments");
     for (int shard = 0; shard < CHECKPOINT_SHARD_COUNT; shard++) {
       benchmark.reloadPart(Path.of(arguments[0]), shard);
@@ -127,7 +131,7 @@ public final class IndexStoreBenchmark {
     check.graphNs = 0;
     check.edgeCount = 0;
     for (int batch = 0; batch < ROUND_BATCH_COUNT; batch++) {
-      EntryWriter[] entries = createEntries();
+      EntryWriter[] entries = createEntries(BATCH_PAYMENT_COUNT);
       long startNs = getCpuTimeNs();
       for (int shard = 0; shard < SHARD_COUNT; shard++) {
         if (entries[shard].changeCount() > 0) {
@@ -153,10 +157,24 @@ public final class IndexStoreBenchmark {
         check.resultSum);
   }
 
-  private EntryWriter[] createEntries() {
+  /** Applies many changes of each shard in turn, without checks in between. */
+  private void runCatchUp() {
+    EntryWriter[] entries = createEntries(CATCH_UP_PAYMENT_COUNT);
+    nextPayment += CATCH_UP_PAYMENT_COUNT;
+    long startNs = getCpuTimeNs();
+    for (int shard = 0; shard < SHARD_COUNT; shard++) {
+      parts[shard].applyEntry(entries[shard].array(), 0, entries[shard].size());
+      parts[shard].publish(nextPayment, null);
+    }
+    long elapsedNs = getCpuTimeNs() - startNs;
+    int changeCount = Arrays.stream(entries).mapToInt(EntryWriter::changeCount).sum();
+    System.out.printf("catch-up %.2f us per change%n", (double) elapsedNs / 1e3 / changeCount);
+  }
+
+  private EntryWriter[] createEntries(int paymentCount) {
     EntryWriter[] entries = new EntryWriter[SHARD_COUNT];
     Arrays.setAll(entries, _ -> new EntryWriter().begin(0, nextPayment + 1L));
-    for (int payment = nextPayment; payment < nextPayment + BATCH_PAYMENT_COUNT; payment++) {
+    for (int payment = nextPayment; payment < nextPayment + paymentCount; payment++) {
       payments.createChanges(
           workload.getWrite(payment),
           change -> entries[IndexPayments.getShard(change.getOwner())].appendChange(change));
