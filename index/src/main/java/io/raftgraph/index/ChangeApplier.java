@@ -16,7 +16,7 @@ import io.raftgraph.index.record.VertexRecords;
 /** Applies changes to the unpublished version of a part. */
 final class ChangeApplier {
   /** A list of at most this degree is scanned for an edge, and gets no identities. */
-  private static final int MAX_SCANNED_DEGREE = 256;
+  private static final int MAX_SCANNED_DEGREE = 1024;
 
   private final PartEditor editor;
   private final ListCursor cursor;

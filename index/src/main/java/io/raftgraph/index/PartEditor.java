@@ -34,6 +34,8 @@ final class PartEditor implements AutoCloseable {
   /** A list gets identities at this degree at the latest, which bounds the pause to add them. */
   private static final int MAX_DEGREE_WITHOUT_IDENTITIES = 16_384;
 
+  private static final int IDENTITY_BATCH_SIZE = 64;
+
   final IndexLayout layout;
   final DictionaryCursor ids;
   final ListCursor cursor = new ListCursor();
@@ -137,13 +139,16 @@ final class PartEditor implements AutoCloseable {
     }
     ListFormat.markIdentities(list);
     cursor.open(list, VertexRecords.getColumnCount(VertexRecords.getListLabel(layout, sectionId)));
-    for (int rank = 0; rank < cursor.getDegree(); rank++) {
-      cursor.moveTo(rank);
-      getPart()
-          .identities
-          .addEntry(
-              hashIdentity(vertex, sectionId, cursor.getNeighbor(), cursor.getKey()),
-              cursor.getTimestampMs());
+    long[] hashes = new long[IDENTITY_BATCH_SIZE];
+    long[] timestampsMs = new long[IDENTITY_BATCH_SIZE];
+    for (int start = 0; start < cursor.getDegree(); start += IDENTITY_BATCH_SIZE) {
+      int count = Math.min(IDENTITY_BATCH_SIZE, cursor.getDegree() - start);
+      for (int index = 0; index < count; index++) {
+        cursor.moveTo(start + index);
+        hashes[index] = hashIdentity(vertex, sectionId, cursor.getNeighbor(), cursor.getKey());
+        timestampsMs[index] = cursor.getTimestampMs();
+      }
+      getPart().identities.addEntries(hashes, timestampsMs, count);
     }
   }
 

@@ -17,7 +17,9 @@ import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.storage.simulation.SimulatedFileSystem;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -101,14 +103,44 @@ final class PartMemoryTest {
 
     try (IndexReader reader = index.createReader()) {
       reader.begin();
+      IndexedEdgeCursor cursor = new IndexedEdgeCursor(reader);
+      cursor.open(reader.findVertex(Element.encodeId(HUB)), LABEL, OUT);
+      Map<Long, String> keysByPosition = new HashMap<>();
+      while (cursor.next()) {
+        keysByPosition.put(cursor.getPosition(), cursor.key().toUtf8String());
+      }
       IndexContent.completeMaintenance(part);
       assertThat(part.getMemoryBytes()).as("with both copies").isGreaterThan(sparseBytes);
+      keysByPosition.forEach(
+          (position, key) -> {
+            cursor.moveTo(LABEL, position);
+            assertThat(cursor.key().toUtf8String()).isEqualTo(key);
+          });
       assertThat(IndexContent.readPart(reader, 0))
           .isEqualTo(IndexContent.selectExpected(TestLayouts.MIXED, edges));
     }
 
     assertContent(edges);
     assertThat(part.getMemoryBytes()).isLessThan(sparseBytes * 2 / 3);
+  }
+
+  @Test
+  void idOfADeletedVertexKeepsItsKeyUntilTheReadEnds() {
+    Element deleted = createOwnEdge(1);
+    part.publish(0, null);
+    part.applyChange(deleted.toChange(true, false));
+    part.applyChange(deleted.toChange(false, true));
+    part.publish(0, null);
+    try (IndexReader reader = index.createReader()) {
+      reader.begin();
+      int vertex = reader.findVertex(Element.encodeId(deleted.identity().neighbor()));
+
+      IndexContent.completeMaintenance(part);
+      assertThat(index.getVertexCount()).isZero();
+      applyChange(createOwnEdge(2), true, false);
+
+      assertThat(reader.getKey(vertex).toUtf8String()).isEqualTo("c1");
+    }
   }
 
   @Test
@@ -136,7 +168,7 @@ final class PartMemoryTest {
         List.of("é-short", "é-long-key-that-exceeds-a-slot", "é-edge", "é-value");
     List<Element> erased = new ArrayList<>();
     for (String key : secrets.subList(0, 2)) {
-      VertexId vertex = Element.createVertex("account", key);
+      VertexId vertex = Element.createVertex("account", "padding" + key);
       PropertyMap properties = createMemo(secrets.get(3));
       erased.add(new Element(Identity.createRow(vertex), 0, 1, properties));
       erased.add(

@@ -79,6 +79,7 @@ final class TraversalIndexModelTest {
       case 7, 8 -> checkWindows(shard);
       case 9 -> {
         PinnedRead expected = pinRead(shard);
+        expected.reader().end();
         parts.get(shard).applyEntry(models.get(shard).createEntry(50));
         parts.get(shard).maintain(1000);
         expected.reader().begin();

@@ -27,6 +27,10 @@ public final class IdentityTable {
   private final int[] capacities = new int[SEGMENT_COUNT];
   private final int[] entryCounts = new int[SEGMENT_COUNT];
 
+  /** Keeps the compiler from removing the loads of a prefetch. */
+  @SuppressWarnings("UnusedVariable")
+  private int loadedSum;
+
   public IdentityTable(MemoryAccount account) {
     this.account = account;
   }
@@ -43,6 +47,21 @@ public final class IdentityTable {
       rehashSegment(segment);
     }
     insertEntry(segment, getTag(hash), timestampMs);
+  }
+
+  /** Adds {@code count} entries, whose cache misses overlap. */
+  public void addEntries(long[] hashes, long[] timestampsMs, int count) {
+    int sum = 0;
+    for (int index = 0; index < count; index++) {
+      int segment = getSegment(hashes[index]);
+      if (capacities[segment] > 0) {
+        sum += readTag(segment, getHome(segment, getTag(hashes[index])));
+      }
+    }
+    loadedSum += sum;
+    for (int index = 0; index < count; index++) {
+      addEntry(hashes[index], timestampsMs[index]);
+    }
   }
 
   /**
