@@ -9,3 +9,37 @@
 3. Do 600M edges with UUID keys fit 16 GiB machines at all?
 
 The smallest cluster that answers this is the `fleet` profile itself: 30 servers of 4 cores, and six generators of 8.
+
+## Method
+
+One run of `bench payments --profile fleet --variant production` with 600M edges, TLS and 300 consumers, and a rack killed for 20 minutes. The machines are
+shared AMD EPYC guests with 16 GiB, and their network is a user-space tunnel that uses their own cores. It carried at most about 70 MB/s per node.
+
+Every 2 s, a script on each machine read `/proc/stat`, each thread's `schedstat`, the disk and network counters and the node's metrics. async-profiler
+sampled every server for 12 s per phase, except in the load. **Sending** is TLS, HTTP/2, peer frames, socket calls and the tunnel. **Disk** is the WAL and I/O threads
+and I/O wait. **Other** is the rest of the machine: interrupts, kernel threads and the script itself. Shares are of all four cores of the live servers.
+The **model** sends only a design's messages, with no TLS, disk or graph. It ran on the same machines five minutes later.
+
+## Before the traversal index
+
+`71b525a1`, at **25,000 payments/s: half of the goal**, because that already left only a fifth of the cores idle. All 142M checked answers were right, no promise was violated,
+2,015 requests failed, and 0.4 to 0.9% of the checks were timely. Request latencies are the medians over the seconds of the median generator.
+
+| Phase | Took | Limit, and how it was counted | Half; 90%; last | Computing | Sending | Disk | Stolen | Idle | Other | Why the last were last |
+|---|---|---|---|--:|--:|--:|--:|--:|--:|---|
+| Load | 657 s | 170 s: the fullest node receives its 12 GB once | Servers all at 654 s. Loaders: 645; 657; 657 s | 33%, with in-process sending | 7%, the tunnel only | 5% | 13% | 34% | 8% | Waiting for others. Each loader writes to all shards, so all follow the slowest; leaders moved 2,390 times without a fault |
+| Payments, all racks | 1,650 µs of CPU each, over the whole run | 173 µs: the sum of the parts with an index. The model's check p50 / p99 is 38 / 84 ms, and its write 14 / 43 | Check p50 / p99 86 / 199 ms; write 102 / 211 | 22% | 29% | 3% | 12% | 19% | 15% | Waiting for others: a check needs nearly every node, and loops that are bound to a core waited 1.0 core-seconds per second for it |
+| Payments, a rack down | | The model: check 48 / 153 ms; write 15 / 79 | Check 139 / 459 ms; write 154 / 343 | 27% | 30% | 3% | 15% | 15% | 10% | More work. The three slowest nodes took 130 to 161 ms per request, and the fastest 70. They hold 7 replicas, and had 0.3 idle cores. 1,240 elections |
+| The rack returns | 84 s until ready; 112 s until all lead | 14 s: 3 s to start, and 0.77 GB per node through the tunnel | Ready: 43; 59; 84 s. Leading: 50; 79; 112 s | 62%, with in-process sending | 8%, the tunnel only | 1% | 12% | 5% | 12% | More work: the last node has the most data, 12 GB. The one before it lost 0.9 cores to other guests |
+
+What follows from it:
+
+- **Machines are busy with communication.** Applying and evaluating writes is 4% of the process's CPU. Reads, their coordination and their barrier are 34%, and they cause most of the 43% that is sending:
+  a payment takes 97 messages between nodes, and a node sends 9,000 packets and up to 64 MB per second. So each node must get less to do, by answering a check on one node.
+- **The hops are a limit by themselves.** Their model has 16 to 30% late checks at 25,000/s. The model of an index has 0.25% at 50,000/s with all racks up, but 25 to 46% with a rack down,
+  because a consistent read then needs every survivor.
+- **Slow-node avoidance does harm when all nodes are busy.** It caused elections in every phase.
+- **A returning node is limited by its CPU, not by the network.** It reads 7 to 11 GB of its own snapshots (a third of the process's CPU) and compiles (18%), while it receives only 13 to 29 MB/s.
+  Applying the missed writes is 12%.
+- **The data barely fits.** Replicas take 8 to 12 GB per machine, 1.2 to 1.8 times the documented budget. Major page faults stayed under 14 per second, except while peers read files for the repair.
+  An index node therefore cannot hold replicas at this size.
