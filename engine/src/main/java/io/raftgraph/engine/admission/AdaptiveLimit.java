@@ -11,7 +11,7 @@ public final class AdaptiveLimit {
   private static final double GAIN = 0.25;
 
   /** The constant increment, as a share of the minimum. */
-  private static final double INCREMENT_SHARE = 0.125;
+  private static final double INCREMENT_SHARE = 1.0 / 16;
 
   private final double minValue;
   private final double maxValue;

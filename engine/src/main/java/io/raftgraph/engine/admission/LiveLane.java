@@ -100,10 +100,8 @@ final class LiveLane {
    * large read makes requests slow on idle loops, and requests of few hops are fast on busy ones.
    */
   void updateWindows(long saturatedDelayNs) {
-    double loadRatio =
-        Math.min(
-            saturatedDelayNs / MIN_CONGESTED_DELAY_NS,
-            Math.max(readLatency.takeRatio(), writeLatency.takeRatio()));
+    double latencyRatio = Math.max(readLatency.takeRatio(), writeLatency.takeRatio());
+    double loadRatio = Math.min(latencyRatio, saturatedDelayNs / MIN_CONGESTED_DELAY_NS);
     spareWindow.update(loadRatio / SPARE_LOAD_RATIO);
     spareWindow.setValue(Math.min(spareWindow.getValue(), 2.0 * peakActiveCount + MIN_WINDOW));
     latePeriodCount = loadRatio > 1 ? latePeriodCount + 1 : 0;
@@ -111,6 +109,9 @@ final class LiveLane {
       // The unused part of the window causes no delay, so its reduction would change nothing.
       window.setValue(Math.min(window.getValue(), peakActiveCount));
       window.update(loadRatio);
+      // If even the least window misses the target, as on a cold JVM, only throughput is left to
+      // lose.
+      window.setValue(Math.max(window.getValue(), MIN_WINDOW * latencyRatio));
       sheddingEndNs = nowNs + SHEDDING_MEMORY_NS;
     } else if (latePeriodCount == 0) {
       window.update(loadRatio);

@@ -30,6 +30,10 @@ final class PeerProber implements Topology.Listener {
 
   private static final long SPARSE_PROBE_INTERVAL_NS = 4 * TICK_NS;
   private static final long MIN_DOWN_TIMEOUT_NS = 6 * TICK_NS;
+
+  /** In an overloaded cluster, a silent peer is more likely short of CPU than dead. */
+  private static final long OVERLOADED_DOWN_TIMEOUT_NS = 20 * TICK_NS;
+
   private static final long DISCONNECT_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
   private static final long MAX_REPORT_AGE_NS = TimeUnit.MILLISECONDS.toNanos(600);
 
@@ -249,7 +253,9 @@ final class PeerProber implements Topology.Listener {
   }
 
   private boolean isUnresponsive(PeerRecord peer) {
-    return peer.getUnansweredNs() >= Math.max(MIN_DOWN_TIMEOUT_NS, 4 * referenceNs);
+    long minTimeoutNs =
+        load.isOverloaded(loop.getNowNs()) ? OVERLOADED_DOWN_TIMEOUT_NS : MIN_DOWN_TIMEOUT_NS;
+    return peer.getUnansweredNs() >= Math.max(minTimeoutNs, 4 * referenceNs);
   }
 
   private void checkSilence(PeerRecord peer) {

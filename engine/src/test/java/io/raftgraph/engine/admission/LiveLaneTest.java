@@ -55,8 +55,8 @@ class LiveLaneTest {
 
   @Test
   void windowShrinksInAnOverloadAndReturnsAfterIt() {
-    runPeriods(30, 5, 20);
-    assertThat(lane.getWindow()).isLessThan(MAX_WINDOW / 3);
+    runPeriods(60, 5, 13);
+    assertThat(lane.getWindow()).isLessThan(MAX_WINDOW / 2);
     assertThat(lane.isOverloaded()).isTrue();
 
     runPeriods(10, 0, 5);
@@ -65,8 +65,15 @@ class LiveLaneTest {
   }
 
   @Test
+  void unreachableTargetKeepsALargerWindow() {
+    runPeriods(60, 5, 24);
+
+    assertThat(lane.getWindow()).isBetween(MAX_WINDOW / 2, MAX_WINDOW - 1);
+  }
+
+  @Test
   void overloadedLaneStartsTheHighestRanksOfReadsAndWritesAndSomeDeferredRequests() {
-    runPeriods(30, 5, 20);
+    runPeriods(60, 5, 13);
     for (int rank = 1; rank <= 63; rank++) {
       submitRequest(LIVE, rank, false);
       submitRequest(LIVE, rank, true);
@@ -75,8 +82,8 @@ class LiveLaneTest {
 
     lane.startRequests();
 
-    assertThat(activeRequests).hasSize(lane.getWindow()).allMatch(request -> request.rank > 40);
-    assertThat(activeRequests).filteredOn(request -> request.isWrite).hasSizeBetween(5, 7);
+    assertThat(activeRequests).hasSize(lane.getWindow()).allMatch(request -> request.rank > 35);
+    assertThat(activeRequests).filteredOn(request -> request.isWrite).hasSizeBetween(6, 9);
     assertThat(activeRequests)
         .filteredOn(request -> request.priority == DEFERRED)
         .hasSizeBetween(1, 2);
