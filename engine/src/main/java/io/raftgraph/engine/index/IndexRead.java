@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * also an absent one, the request asks whether its reader covers that shard or vertex. Owned by one
  * loop.
  */
-public final class IndexRead {
+public final class IndexRead implements IndexCoverage {
   private final LiveIndex live;
   private final CoverageWaiters waiters;
   private final @Nullable Bookmark bookmark;
@@ -60,7 +60,7 @@ public final class IndexRead {
     waiters.awaitRound(preferredRound, task);
   }
 
-  /** Returns whether the state that {@code reader} has pinned covers all of {@code shard}. */
+  @Override
   public boolean isCovered(IndexReader reader, int shard) {
     PartCoverage state = findState(reader, shard);
     return state != null
@@ -68,7 +68,7 @@ public final class IndexRead {
         && hasReachedBookmark(state, shard);
   }
 
-  /** Like {@link #isCovered(IndexReader, int)}, for the row and the lists of one vertex. */
+  @Override
   public boolean isCovered(IndexReader reader, int shard, long vertexHash) {
     return coversVertex(findState(reader, shard), shard, vertexHash);
   }
@@ -86,13 +86,14 @@ public final class IndexRead {
         waiter);
   }
 
-  /** Returns a bound on the lag of what {@code reader} covers of {@code shard}. */
+  @Override
   public long getLagMs(IndexReader reader, int shard) {
     PartCoverage state = findState(reader, shard);
     long round = Math.max(requiredRound, state == null ? 0 : state.getCoveredRound());
     return Math.ceilDiv(Math.max(0, startNs - round), TimeUnit.MILLISECONDS.toNanos(1));
   }
 
+  @Override
   public long getLagEntries(IndexReader reader, int shard) {
     PartCoverage state = findState(reader, shard);
     return startNs == 0 || state == null ? 0 : state.getLagEntries();

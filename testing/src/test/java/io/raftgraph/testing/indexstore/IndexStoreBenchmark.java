@@ -58,16 +58,22 @@ public final class IndexStoreBenchmark {
   private static final int BATCH_PAYMENT_COUNT = 180;
 
   private static final int CATCH_UP_PAYMENT_COUNT = 100_000;
+  private static final int BATCH_CHECK_COUNT = BATCH_PAYMENT_COUNT / 2;
   private static final int BATCHES_PER_MAINTENANCE = 32;
   private static final int ROUND_BATCH_COUNT = 1500;
   private static final int ROUND_COUNT = Integer.getInteger("rounds", 5);
   private static final int CHECKPOINT_SHARD_COUNT = 6;
+
+  private interface CheckRunner {
+    void runCheck(RiskCheck check, Slice cardId, Slice accountId);
+  }
 
   private final Workload workload;
   private final IndexPayments payments;
   private final TraversalIndex index;
   private final PartWriter[] parts = new PartWriter[SHARD_COUNT];
   private final IndexCheck check;
+  private final PlannedCheck plannedCheck;
   private int nextPayment;
 
   private IndexStoreBenchmark(DataSet dataSet, IndexLayout layout) {
@@ -75,6 +81,7 @@ public final class IndexStoreBenchmark {
     payments = new IndexPayments(dataSet, layout);
     index = new TraversalIndex(layout, SHARD_COUNT, Long.MAX_VALUE);
     check = new IndexCheck(index.createReader());
+    plannedCheck = new PlannedCheck(index, dataSet.getKeys());
     Arrays.setAll(parts, index::createPart);
     IntStream.range(0, SHARD_COUNT)
         .parallel()
@@ -128,6 +135,8 @@ public final class IndexStoreBenchmark {
     long changeCount = 0;
     long applyNs = 0;
     long checkNs = 0;
+    long plannedNs = 0;
+    plannedCheck.responseBytes = 0;
     check.graphNs = 0;
     check.edgeCount = 0;
     for (int batch = 0; batch < ROUND_BATCH_COUNT; batch++) {
@@ -144,10 +153,12 @@ public final class IndexStoreBenchmark {
         }
       }
       applyNs += getCpuTimeNs() - startNs;
-      checkNs += runChecks();
+      // Each kind has its own checks, so that neither finds the other's in the processor's cache.
+      checkNs += runChecks(nextPayment, check::runCheck);
+      plannedNs += runChecks(nextPayment + BATCH_CHECK_COUNT, plannedCheck::runCheck);
       nextPayment += BATCH_PAYMENT_COUNT;
     }
-    double checkCount = ROUND_BATCH_COUNT * BATCH_PAYMENT_COUNT;
+    double checkCount = ROUND_BATCH_COUNT * BATCH_CHECK_COUNT;
     System.out.printf(
         "apply %.2f us per change; check %.2f us, of which %.2f us read %.0f edges; sum %d%n",
         (double) applyNs / 1e3 / (double) changeCount,
@@ -155,6 +166,9 @@ public final class IndexStoreBenchmark {
         (double) check.graphNs / 1e3 / checkCount,
         (double) check.edgeCount / checkCount,
         check.resultSum);
+    System.out.printf(
+        "planned check %.2f us, with %.0f B of responses%n",
+        (double) plannedNs / 1e3 / checkCount, (double) plannedCheck.responseBytes / checkCount);
   }
 
   /** Applies many changes of each shard in turn, without checks in between. */
@@ -182,17 +196,17 @@ public final class IndexStoreBenchmark {
     return entries;
   }
 
-  private long runChecks() {
-    RiskCheck[] checks = new RiskCheck[BATCH_PAYMENT_COUNT];
-    Slice[] cards = new Slice[BATCH_PAYMENT_COUNT];
-    Slice[] accounts = new Slice[BATCH_PAYMENT_COUNT];
-    Arrays.setAll(checks, offset -> workload.getRiskCheck(nextPayment + offset));
+  private long runChecks(int firstPayment, CheckRunner runner) {
+    RiskCheck[] checks = new RiskCheck[BATCH_CHECK_COUNT];
+    Slice[] cards = new Slice[BATCH_CHECK_COUNT];
+    Slice[] accounts = new Slice[BATCH_CHECK_COUNT];
+    Arrays.setAll(checks, offset -> workload.getRiskCheck(firstPayment + offset));
     Arrays.setAll(cards, offset -> payments.encodeVertex(VertexLabel.CARD, checks[offset].card()));
     Arrays.setAll(
         accounts, offset -> payments.encodeVertex(VertexLabel.ACCOUNT, checks[offset].account()));
     long startNs = getCpuTimeNs();
-    for (int offset = 0; offset < BATCH_PAYMENT_COUNT; offset++) {
-      check.runCheck(checks[offset], cards[offset], accounts[offset]);
+    for (int offset = 0; offset < BATCH_CHECK_COUNT; offset++) {
+      runner.runCheck(checks[offset], cards[offset], accounts[offset]);
     }
     return getCpuTimeNs() - startNs;
   }

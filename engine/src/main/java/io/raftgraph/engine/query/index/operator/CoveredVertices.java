@@ -2,7 +2,7 @@ package io.raftgraph.engine.query.index.operator;
 
 import static java.util.Objects.requireNonNull;
 
-import io.raftgraph.engine.index.IndexRead;
+import io.raftgraph.engine.index.IndexCoverage;
 import io.raftgraph.engine.query.buffer.SliceTable;
 import io.raftgraph.engine.query.execution.ShardReadReport;
 import io.raftgraph.graph.store.Slice;
@@ -36,7 +36,7 @@ public final class CoveredVertices {
 
   private int touchedCount;
   private @Nullable SliceTable unknownIds;
-  private @Nullable IndexRead read;
+  private @Nullable IndexCoverage read;
 
   CoveredVertices(IndexReader reader, int shardCount, WorkBudget budget) {
     this.reader = reader;
@@ -45,7 +45,7 @@ public final class CoveredVertices {
     this.touchedShards = new int[shardCount];
   }
 
-  void reset(IndexRead newRead) {
+  void reset(IndexCoverage newRead) {
     read = newRead;
     unknownIds = null;
     while (touchedCount > 0) {
@@ -101,7 +101,7 @@ public final class CoveredVertices {
 
   /** Appends the {@code shards} field. */
   void writeShardReads(WireWriter response) {
-    IndexRead coverage = requireNonNull(read);
+    IndexCoverage coverage = requireNonNull(read);
     for (int index = 0; index < touchedCount; index++) {
       int shard = touchedShards[index];
       ShardReadReport.writeField(
@@ -120,7 +120,7 @@ public final class CoveredVertices {
   }
 
   private void checkCoverage(int vertex, int shard) {
-    IndexRead coverage = requireNonNull(read);
+    IndexCoverage coverage = requireNonNull(read);
     if (statesByShard[shard] == UNTOUCHED) {
       touchedShards[touchedCount++] = shard;
       if (coverage.isCovered(reader, shard)) {

@@ -1,6 +1,6 @@
 package io.raftgraph.engine.query.index.operator;
 
-import io.raftgraph.engine.index.IndexRead;
+import io.raftgraph.engine.index.IndexCoverage;
 import io.raftgraph.engine.query.execution.PartialRead;
 import io.raftgraph.engine.query.execution.QueryExecution;
 import io.raftgraph.engine.query.execution.QueryProfiler;
@@ -49,7 +49,7 @@ public final class IndexSession {
 
   /** Starts a read. The reader must stay begun until {@link #finishResponse}. */
   public void beginRead(
-      IndexRead read,
+      IndexCoverage read,
       long maxCost,
       long maxExaminedEdgeCount,
       @Nullable QueryProfiler newProfiler) {

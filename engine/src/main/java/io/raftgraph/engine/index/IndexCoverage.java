@@ -1,0 +1,17 @@
+package io.raftgraph.engine.index;
+
+import io.raftgraph.index.IndexReader;
+
+/** Tells one read which parts of the state that a reader has pinned are current enough for it. */
+public interface IndexCoverage {
+  /** Returns whether the state that {@code reader} has pinned covers all of {@code shard}. */
+  boolean isCovered(IndexReader reader, int shard);
+
+  /** Like {@link #isCovered(IndexReader, int)}, for the row and the lists of one vertex. */
+  boolean isCovered(IndexReader reader, int shard, long vertexHash);
+
+  /** Returns a bound on the lag of what {@code reader} covers of {@code shard}. */
+  long getLagMs(IndexReader reader, int shard);
+
+  long getLagEntries(IndexReader reader, int shard);
+}
