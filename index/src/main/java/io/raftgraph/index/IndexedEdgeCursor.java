@@ -11,6 +11,8 @@ import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.store.Varints;
 import io.raftgraph.index.list.Columns;
 import io.raftgraph.index.list.ListCursor;
+import io.raftgraph.index.list.RunFilter;
+import io.raftgraph.index.list.SelectedEdges;
 import io.raftgraph.index.record.StoredProperties;
 import io.raftgraph.index.record.VertexRecords;
 import io.raftgraph.protocol.wire.WireWriter;
@@ -118,6 +120,22 @@ public final class IndexedEdgeCursor extends IndexedElement {
     return true;
   }
 
+  /**
+   * Moves over some following edges, and appends up to {@code maxCount} of them that {@code filter}
+   * accepts, each with {@code tag}. Returns the number of edges that it has passed. If that is 0,
+   * only {@link #next} can continue. No edge is current afterwards.
+   */
+  public int selectRun(RunFilter filter, int maxCount, long tag, SelectedEdges output) {
+    reader.checkReadNumber(readNumber);
+    if (nextRank >= endRank) {
+      return 0;
+    }
+    list.moveTo(nextRank);
+    int readCount = list.selectRun(filter, fromMs, maxCount, tag, output);
+    nextRank += readCount;
+    return readCount;
+  }
+
   /** Returns what {@link #moveTo} needs to find the current edge again in the same read. */
   public long getPosition() {
     return list.getPosition();
@@ -197,6 +215,11 @@ public final class IndexedEdgeCursor extends IndexedElement {
       offset = Varints.skip(tail.array(), offset);
     }
     return entries.wrap(tail.array(), offset, tail.end() - offset);
+  }
+
+  @Override
+  int getFilledColumnMask() {
+    return getStoredLabel().getColumnMask() & ~list.getEmptyMask();
   }
 
   @Override

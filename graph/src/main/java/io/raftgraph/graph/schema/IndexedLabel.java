@@ -3,10 +3,15 @@ package io.raftgraph.graph.schema;
 import io.raftgraph.graph.store.EdgeDirection;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.PropertyType;
+import io.raftgraph.protocol.v1.Property;
+import io.raftgraph.protocol.wire.WireWriter;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** What the traversal index stores of one vertex or edge label. Immutable. */
 public final class IndexedLabel {
@@ -16,9 +21,11 @@ public final class IndexedLabel {
   private final boolean hasInHalves;
   private final boolean isWhole;
   private final Slice[] propertyNames;
+  private final Slice[] nameFields;
   private final PropertyType[] propertyTypes;
   private final NameTable<Integer> propertyIndexes;
   private final int integerMask;
+  private final int columnMask;
 
   IndexedLabel(
       int ordinal,
@@ -32,6 +39,8 @@ public final class IndexedLabel {
     hasOutHalves = directions.contains(EdgeDirection.OUT);
     hasInHalves = directions.contains(EdgeDirection.IN);
     propertyNames = typesByName.keySet().toArray(Slice[]::new);
+    nameFields =
+        Arrays.stream(propertyNames).map(IndexedLabel::encodeNameField).toArray(Slice[]::new);
     propertyTypes = typesByName.values().toArray(PropertyType[]::new);
     Map<String, Integer> indexesByName = new HashMap<>();
     for (Slice propertyName : propertyNames) {
@@ -43,6 +52,11 @@ public final class IndexedLabel {
       mask |= propertyTypes[index] == PropertyType.INTEGER ? 1 << index : 0;
     }
     integerMask = mask;
+    for (int index = 0; index < propertyTypes.length; index++) {
+      PropertyType type = propertyTypes[index];
+      mask |= type == PropertyType.DOUBLE || type == PropertyType.BOOLEAN ? 1 << index : 0;
+    }
+    columnMask = mask;
   }
 
   /** Returns the index of this label among the layout's vertex labels, or its edge labels. */
@@ -78,11 +92,36 @@ public final class IndexedLabel {
     return integerMask;
   }
 
+  /** Like {@link #getIntegerMask}, for all numbers and booleans, which an edge has in columns. */
+  public int getColumnMask() {
+    return columnMask;
+  }
+
   public Slice getPropertyName(int propertyIndex) {
     return propertyNames[propertyIndex];
   }
 
+  /** Returns the {@code name} field of a {@link Property}, in an array with spare words. */
+  public Slice getNameField(int propertyIndex) {
+    return nameFields[propertyIndex];
+  }
+
+  /** Returns the bit set of the listed properties that {@code nameFilter} accepts, or of all. */
+  public int selectProperties(@Nullable Predicate<Slice> nameFilter) {
+    int mask = 0;
+    for (int index = 0; index < propertyNames.length; index++) {
+      mask |= nameFilter == null || nameFilter.test(propertyNames[index]) ? 1 << index : 0;
+    }
+    return mask;
+  }
+
   public PropertyType getPropertyType(int propertyIndex) {
     return propertyTypes[propertyIndex];
+  }
+
+  private static Slice encodeNameField(Slice name) {
+    WireWriter field = new WireWriter(name.length() + Long.SIZE);
+    name.writeField(field, Property.NAME_FIELD_NUMBER);
+    return new Slice().wrap(field);
   }
 }

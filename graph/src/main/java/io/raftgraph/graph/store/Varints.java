@@ -92,7 +92,7 @@ public final class Varints {
   }
 
   /** Appends a length-delimited protobuf field, and returns the offset of its unwritten content. */
-  static int reserveField(WireWriter output, int fieldNumber, int length) {
+  public static int reserveField(WireWriter output, int fieldNumber, int length) {
     int tag = (fieldNumber << 3) | WireFormat.WIRETYPE_LENGTH_DELIMITED;
     if ((tag | length) > Byte.MAX_VALUE) {
       return output.writeVarint(tag).writeVarint(length).reserve(length);

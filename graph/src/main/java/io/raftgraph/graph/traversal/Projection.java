@@ -37,7 +37,7 @@ public final class Projection {
    * Makes the entries of the encoded {@code PropertyMap} from {@code start} to {@code end} field
    * {@code fieldNumber} (1-15).
    */
-  public static void setFieldNumber(byte[] array, int start, int end, int fieldNumber) {
+  static void setFieldNumber(byte[] array, int start, int end, int fieldNumber) {
     for (int offset = start; offset < end; offset = Varints.skipDelimited(array, offset + 1)) {
       array[offset] = Varints.getDelimitedTag(fieldNumber);
     }

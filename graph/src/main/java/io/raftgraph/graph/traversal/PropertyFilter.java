@@ -4,6 +4,7 @@ import static io.raftgraph.graph.traversal.FilterCompiler.ABSENT;
 import static io.raftgraph.graph.traversal.FilterCompiler.INCOMPARABLE;
 import static io.raftgraph.graph.traversal.FilterCompiler.LESS;
 
+import com.google.protobuf.CodedOutputStream;
 import io.raftgraph.graph.store.PropertyReader;
 import io.raftgraph.graph.store.PropertySource;
 import io.raftgraph.graph.store.SizedPropertySource;
@@ -15,8 +16,11 @@ import io.raftgraph.protocol.wire.WireWriter;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,25 +97,32 @@ public final class PropertyFilter {
     return nodeCount == 0 || testNode(0, properties);
   }
 
-  /** Returns the only property that the filter reads, if it compares it only with integers. */
-  public @Nullable Slice findIntegerProperty() {
-    Slice property = null;
-    for (int index = 0; index < nodeCount; index++) {
-      Node node = nodes[index];
-      if (node.code >= FilterCompiler.ALL) {
-        continue;
-      }
-      property = property == null ? node.name : property;
+  /**
+   * Returns the integers that the filter accepts, if it is short, compares one property only with
+   * integers, and those that it accepts are consecutive.
+   */
+  public @Nullable IntegerRange findIntegerRange() {
+    List<Node> comparisons =
+        Arrays.stream(nodes, 0, nodeCount).filter(node -> node.code < FilterCompiler.ALL).toList();
+    if (comparisons.isEmpty() || comparisons.size() > MAX_SEARCHING_NODES) {
+      return null;
+    }
+    Slice property = comparisons.getFirst().name;
+    // The outcome can change only at an operand. An overflow yields the other extreme.
+    NavigableSet<Long> samples = new TreeSet<>(List.of(Long.MIN_VALUE, Long.MAX_VALUE));
+    for (Node node : comparisons) {
       if (!node.operand.isInteger() || !(node.name.isEmpty() || node.name.equals(property))) {
         return null;
       }
+      long operand = node.operand.integerValue();
+      samples.addAll(List.of(operand - 1, operand, operand + 1));
     }
-    return property;
-  }
-
-  /** Like {@link #matches}, if the property of {@link #findIntegerProperty} is {@code integer}. */
-  public boolean matchesInteger(long integer) {
-    return testInteger(0, integer);
+    List<Long> accepted = samples.stream().filter(this::matchesInteger).toList();
+    return !accepted.isEmpty()
+            && samples.subSet(accepted.getFirst(), true, accepted.getLast(), true).size()
+                == accepted.size()
+        ? new IntegerRange(property, accepted.getFirst(), accepted.getLast())
+        : null;
   }
 
   /** Returns the estimated cost of one evaluation, in units of reading one edge. */
@@ -172,18 +183,13 @@ public final class PropertyFilter {
     return !decidingResult;
   }
 
-  private boolean testInteger(int index, long integer) {
-    Node node = nodes[index];
-    if (node.code < FilterCompiler.ALL) {
-      return (node.code & toOutcome(Long.compare(integer, node.operand.integerValue()))) != 0;
-    }
-    boolean decidingResult = node.code == FilterCompiler.ANY;
-    for (int child = index + 1; child < node.endIndex; child = nodes[child].endIndex) {
-      if (testInteger(child, integer) == decidingResult) {
-        return decidingResult;
-      }
-    }
-    return !decidingResult;
+  private boolean matchesInteger(long integer) {
+    return matches(
+        (_, reader) -> {
+          reader.setWireValue(
+              Property.INTEGER_VALUE_FIELD_NUMBER, CodedOutputStream.encodeZigZag64(integer));
+          return true;
+        });
   }
 
   private boolean testComparison(Node node, PropertySource properties) {

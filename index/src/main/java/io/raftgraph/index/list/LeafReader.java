@@ -8,6 +8,7 @@ import com.google.protobuf.CodedInputStream;
 import io.raftgraph.graph.store.ShortRanges;
 import io.raftgraph.index.memory.NativeBytes;
 import io.raftgraph.protocol.wire.WireWriter;
+import java.util.Arrays;
 import org.agrona.UnsafeApi;
 
 /**
@@ -179,6 +180,49 @@ public sealed class LeafReader permits ListCursor {
     ShortRanges.setLong(output.array(), offset, getPrefix());
     output.truncate(offset + prefixLength);
     NativeBytes.appendRange(getSuffixAddress(rowIndex), getTailLength() - prefixLength, output);
+  }
+
+  /**
+   * Reads edges from the current one on, and appends up to {@code maxCount} that {@code filter}
+   * accepts. Stops at the leaf's end, and before an edge that is older than {@code fromMs} or has
+   * nothing in the filter's column. Returns the number of edges that it has read.
+   */
+  public final int selectRun(
+      RunFilter filter, long fromMs, int maxCount, long tag, SelectedEdges output) {
+    int property = filter.propertyIndex();
+    int column = property < 0 ? Columns.NEIGHBOR : Columns.FIRST_PROPERTY + property;
+    long valueOffset = columns[2 * column];
+    long valueMask = columns[2 * column + 1];
+    long emptyMask = property < 0 ? 0 : emptyMaskMask & (1L << property);
+    long min = filter.min();
+    long signedSpan = filter.max() - min + Long.MIN_VALUE;
+    output.reserveEdges(edgeCount);
+    int[] neighbors = output.neighbors;
+    long[] timestampsMs = output.timestampsMs;
+    long[] positions = output.positions;
+    int size = output.size;
+    int maxSize = size + Math.min(maxCount, edgeCount);
+    long firstPosition = (leafAddress << Byte.SIZE) | rowIndex;
+    int rowCount = edgeCount - rowIndex;
+    int readCount = 0;
+    for (long address = row; readCount < rowCount && size < maxSize; address += rowBytes) {
+      long timestampMs =
+          minTimestampMs + (UnsafeApi.getLong(address + Integer.BYTES) & timestampMask);
+      if (timestampMs < fromMs || (UnsafeApi.getLong(address + emptyMaskOffset) & emptyMask) != 0) {
+        break;
+      }
+      // Every edge is written and only a match is kept, because a filter's outcome is
+      // unpredictable.
+      neighbors[size] = UnsafeApi.getInt(address);
+      timestampsMs[size] = timestampMs;
+      positions[size] = firstPosition + readCount++;
+      long value =
+          CodedInputStream.decodeZigZag64(UnsafeApi.getLong(address + valueOffset) & valueMask);
+      size += value - min + Long.MIN_VALUE <= signedSpan ? 1 : 0;
+    }
+    Arrays.fill(output.tags, output.size, size, tag);
+    output.size = size;
+    return readCount;
   }
 
   /** Returns the number of this leaf's edges that are newer than {@code timestampMs}. */

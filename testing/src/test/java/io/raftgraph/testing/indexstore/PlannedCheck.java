@@ -77,6 +77,7 @@ final class PlannedCheck {
 
   void runCheck(RiskCheck check, Slice cardId, Slice accountId) {
     reader.begin();
+    session.beginBatch(FULL_COVERAGE);
     for (int index = 0; index < RiskCheck.QUERY_COUNT; index++) {
       RiskQuery query = check.getQuery(index);
       IndexPlan plan = plans.get(query);
@@ -93,7 +94,7 @@ final class PlannedCheck {
   }
 
   private void runPlan(IndexPlan plan, Slice startId, List<TimeWindow> windows) {
-    session.beginRead(FULL_COVERAGE, MAX_COST, Long.MAX_VALUE, null);
+    session.beginRead(MAX_COST, Long.MAX_VALUE, null);
     try {
       plan.run(session, List.of(startId), windows);
     } catch (FallbackException _) {

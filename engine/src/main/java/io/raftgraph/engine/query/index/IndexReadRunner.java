@@ -54,6 +54,7 @@ final class IndexReadRunner {
         return;
       }
       IndexSession current = getSession(reader, coverage.getIndex());
+      current.beginBatch(coverage);
       long cost = 0;
       while (completedCount < reads.size() && cost < maxCost) {
         runRead(current, coverage, reads.get(completedCount++));
@@ -152,7 +153,6 @@ final class IndexReadRunner {
   private void runRead(IndexSession current, IndexRead coverage, PlannedRead read) {
     ReadOptions options = read.options();
     current.beginRead(
-        coverage,
         maxCost,
         resources.getMaxEdgeCount(options),
         options.profile() ? new QueryProfiler(loop) : null);

@@ -2,55 +2,39 @@ package io.raftgraph.engine.query.index.operator;
 
 import static java.util.Objects.requireNonNull;
 
-import io.raftgraph.engine.index.IndexCoverage;
 import io.raftgraph.engine.query.buffer.SliceTable;
-import io.raftgraph.engine.query.execution.ShardReadReport;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.store.VertexIds;
 import io.raftgraph.index.IndexReader;
 import io.raftgraph.protocol.ShardRouting;
-import io.raftgraph.protocol.v1.ShardRead;
-import io.raftgraph.protocol.v1.TraverseResponse;
 import io.raftgraph.protocol.wire.WireWriter;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The vertex ids of one read, and the shards that it has touched. Every list and row is read only
- * after {@link #requireCoverage} of its vertex, also one that turns out to be absent.
+ * The vertex ids of one read. Every list and row is read only after {@link #requireCoverage} of its
+ * vertex, also one that turns out to be absent.
  *
  * <p>A vertex that the request names but the index does not gets a negative id for this read.
  */
 public final class CoveredVertices {
   private static final int FIRST_UNKNOWN_ID = IndexReader.NO_VERTEX - 1;
-  private static final byte UNTOUCHED = 0;
-  private static final byte SOME_VERTICES_COVERED = 1;
-  private static final byte ALL_VERTICES_COVERED = 2;
 
   private final IndexReader reader;
   private final WorkBudget budget;
-  private final byte[] statesByShard;
-  private final int[] touchedShards;
+  private final ShardCoverage shards;
   private final WireWriter idBuffer = new WireWriter();
   private final Slice view = new Slice();
 
-  private int touchedCount;
   private @Nullable SliceTable unknownIds;
-  private @Nullable IndexCoverage read;
 
-  CoveredVertices(IndexReader reader, int shardCount, WorkBudget budget) {
+  CoveredVertices(IndexReader reader, ShardCoverage shards, WorkBudget budget) {
     this.reader = reader;
     this.budget = budget;
-    this.statesByShard = new byte[shardCount];
-    this.touchedShards = new int[shardCount];
+    this.shards = shards;
   }
 
-  void reset(IndexCoverage newRead) {
-    read = newRead;
+  void beginRead() {
     unknownIds = null;
-    while (touchedCount > 0) {
-      statesByShard[touchedShards[--touchedCount]] = UNTOUCHED;
-    }
   }
 
   /** Returns the id of the vertex with {@code encodedId}. */
@@ -93,45 +77,16 @@ public final class CoveredVertices {
     int shard =
         vertex >= 0
             ? reader.getShard(vertex)
-            : ShardRouting.getShard(getUnknownId(vertex).hash64(), statesByShard.length);
-    if (statesByShard[shard] != ALL_VERTICES_COVERED) {
-      checkCoverage(vertex, shard);
+            : ShardRouting.getShard(getUnknownId(vertex).hash64(), shards.getShardCount());
+    if (!shards.touchShard(shard)) {
+      requireVertexCoverage(vertex, shard);
     }
   }
 
-  /** Appends the {@code shards} field. */
-  void writeShardReads(WireWriter response) {
-    IndexCoverage coverage = requireNonNull(read);
-    for (int index = 0; index < touchedCount; index++) {
-      int shard = touchedShards[index];
-      ShardReadReport.writeField(
-          shard,
-          reader.getAppliedIndex(shard),
-          coverage.getLagEntries(reader, shard),
-          coverage.getLagMs(reader, shard),
-          response);
-    }
-  }
-
-  List<ShardRead> listShardReads() {
-    WireWriter fields = new WireWriter();
-    writeShardReads(fields);
-    return new Slice().wrap(fields).parseMessage(TraverseResponse.parser()).getShardsList();
-  }
-
-  private void checkCoverage(int vertex, int shard) {
-    IndexCoverage coverage = requireNonNull(read);
-    if (statesByShard[shard] == UNTOUCHED) {
-      touchedShards[touchedCount++] = shard;
-      if (coverage.isCovered(reader, shard)) {
-        statesByShard[shard] = ALL_VERTICES_COVERED;
-        return;
-      }
-      statesByShard[shard] = SOME_VERTICES_COVERED;
-    }
+  private void requireVertexCoverage(int vertex, int shard) {
     writeId(vertex, idBuffer.clear());
     long vertexHash = view.wrap(idBuffer).hash64();
-    if (!coverage.isCovered(reader, shard, vertexHash)) {
+    if (!shards.coversVertex(shard, vertexHash)) {
       throw new LaggingShardException(shard, vertexHash);
     }
   }

@@ -4,34 +4,30 @@ import io.raftgraph.graph.schema.IndexLayout;
 import io.raftgraph.graph.schema.IndexedLabel;
 import io.raftgraph.graph.store.EdgeDirection;
 import io.raftgraph.graph.store.Slice;
-import io.raftgraph.graph.traversal.Projection;
+import io.raftgraph.graph.store.Varints;
 import io.raftgraph.index.IndexReader;
 import io.raftgraph.index.IndexedEdgeCursor;
+import io.raftgraph.index.list.SelectedEdges;
 import io.raftgraph.protocol.v1.Edge;
 import io.raftgraph.protocol.wire.WireWriter;
-import java.util.Arrays;
 
 /**
  * The edges that one read has selected, numbered in that order. It holds what operators compare,
  * and the position in the index at which the other fields are.
  */
 public final class EdgeColumns {
-  private static final int INITIAL_CAPACITY = 1024;
-
-  // The longs of one edge. The first has the owner in its upper half, and the list in its lower.
-  private static final int OWNER_AND_LIST = 0;
-  private static final int TIMESTAMP = 1;
-  private static final int POSITION = 2;
-  private static final int FIELD_COUNT = 3;
+  /** The tag of an edge is the result of {@link #createTag}. */
+  final SelectedEdges selected = new SelectedEdges();
 
   private final IndexReader reader;
   private final IndexedLabel[] labels;
   private final IndexedEdgeCursor cursor;
   private final CoveredVertices vertices;
 
-  private int[] neighbors = new int[INITIAL_CAPACITY];
-  private long[] fields = new long[FIELD_COUNT * INITIAL_CAPACITY];
-  private int size;
+  // Consecutive edges of a result usually have one owner.
+  private final WireWriter ownerId = new WireWriter();
+  private final Slice ownerIdView = new Slice();
+  private int encodedOwner;
 
   EdgeColumns(IndexReader reader, IndexLayout layout, CoveredVertices vertices) {
     this.reader = reader;
@@ -40,115 +36,101 @@ public final class EdgeColumns {
     this.vertices = vertices;
   }
 
-  /** Returns the number by which {@link #addEdge} names a list. */
-  static int getListNumber(IndexedLabel label, EdgeDirection direction) {
-    return 2 * label.getOrdinal() + (direction == EdgeDirection.IN ? 1 : 0);
+  /** Names one list of {@code owner}. */
+  static long createTag(int owner, IndexedLabel label, EdgeDirection direction) {
+    int list = (label.getOrdinal() << 1) | (direction == EdgeDirection.IN ? 1 : 0);
+    return ((long) owner << Integer.SIZE) | list;
   }
 
-  public int size() {
-    return size;
+  void clear() {
+    selected.truncate(0);
+    encodedOwner = IndexReader.NO_VERTEX;
   }
 
   /** Returns the vertex that was expanded to select {@code edge}. */
   public int getOwner(int edge) {
-    return (int) (fields[FIELD_COUNT * edge + OWNER_AND_LIST] >> Integer.SIZE);
+    return (int) (selected.getTag(edge) >> Integer.SIZE);
   }
 
   public int getNeighbor(int edge) {
-    return neighbors[edge];
+    return selected.getNeighbors()[edge];
   }
 
   public long getTimestampMs(int edge) {
-    return fields[FIELD_COUNT * edge + TIMESTAMP];
+    return selected.getTimestampMs(edge);
   }
 
   /** Returns a cursor at {@code edge}, which is valid until the next call for any edge. */
   public IndexedEdgeCursor getDetails(int edge) {
-    cursor.moveTo(getLabel(edge), fields[FIELD_COUNT * edge + POSITION]);
+    cursor.moveTo(getLabel(edge), selected.getPosition(edge));
     return cursor;
   }
 
   /** Appends bytes that are equal exactly for the two halves of one edge. */
   public void writeIdentity(int edge, WireWriter output) {
-    output.writeInt(getSource(edge)).writeInt(getTarget(edge)).writeInt(getList(edge) / 2);
+    boolean isIncoming = isIncoming(edge);
+    output
+        .writeInt(isIncoming ? getNeighbor(edge) : getOwner(edge))
+        .writeInt(isIncoming ? getOwner(edge) : getNeighbor(edge))
+        .writeInt(getLabel(edge).getOrdinal());
     getDetails(edge).key().writeTo(output);
   }
 
   /** Appends the fields of an {@link Edge}. Its label must have whole edges. */
-  public void writeEdge(int edge, Projection projection, WireWriter output) {
-    vertices.writeIdField(getSource(edge), Edge.SOURCE_FIELD_NUMBER, output);
-    getLabel(edge).getName().writeField(output, Edge.LABEL_FIELD_NUMBER);
-    vertices.writeIdField(getTarget(edge), Edge.TARGET_FIELD_NUMBER, output);
+  public void writeEdge(int edge, IndexProjection projection, WireWriter output) {
+    IndexedLabel label = getLabel(edge);
+    writeEnd(edge, !isIncoming(edge), Edge.SOURCE_FIELD_NUMBER, output);
+    label.getName().writeField(output, Edge.LABEL_FIELD_NUMBER);
+    writeEnd(edge, isIncoming(edge), Edge.TARGET_FIELD_NUMBER, output);
     Slice key = getDetails(edge).key();
     if (!key.isEmpty()) {
       key.writeField(output, Edge.KEY_FIELD_NUMBER);
     }
-    output.writeVarintField(Edge.TIMESTAMP_MS_FIELD_NUMBER, getTimestampMs(edge));
-    writeProperties(cursor, projection, Edge.PROPERTIES_FIELD_NUMBER, output);
-    output.writeVarintField(Edge.VERSION_FIELD_NUMBER, cursor.version());
+    Varints.writeLong(output.writeByte(Edge.TIMESTAMP_MS_FIELD_NUMBER << 3), getTimestampMs(edge));
+    projection.writeProperties(cursor, label, Edge.PROPERTIES_FIELD_NUMBER, output);
+    Varints.writeLong(output.writeByte(Edge.VERSION_FIELD_NUMBER << 3), cursor.version());
   }
 
-  public void writeEdgeField(int edge, Projection projection, int fieldNumber, WireWriter output) {
+  public void writeEdgeField(
+      int edge, IndexProjection projection, int fieldNumber, WireWriter output) {
     int start = output.beginDelimitedField(fieldNumber);
     writeEdge(edge, projection, output);
     output.endDelimited(start);
   }
 
-  /** Appends each selected property of the edge at {@code details} as field {@code fieldNumber}. */
-  public static void writeProperties(
-      IndexedEdgeCursor details, Projection projection, int fieldNumber, WireWriter output) {
-    int start = output.size();
-    details.writeProperties(projection.getNameFilter(), output);
-    Projection.setFieldNumber(output.array(), start, output.size(), fieldNumber);
+  /** Appends each selected property of {@code edge} as field {@code fieldNumber}. */
+  public void writeProperties(
+      int edge, IndexProjection projection, int fieldNumber, WireWriter output) {
+    projection.writeProperties(getDetails(edge), getLabel(edge), fieldNumber, output);
   }
 
-  /** Starts to load the keys of the neighbors of the edges from {@code firstEdge} on. */
+  /** Loads the keys of the neighbors of the edges from {@code firstEdge} on. */
   public void prefetchNeighborKeys(int firstEdge, int endEdge) {
-    reader.prefetchKeys(neighbors, firstEdge, endEdge);
+    reader.prefetchKeys(selected.getNeighbors(), firstEdge, endEdge);
   }
 
   void prefetchNeighborRows(int firstEdge) {
-    reader.prefetchVertices(neighbors, firstEdge, size);
+    reader.prefetchVertices(selected.getNeighbors(), firstEdge, selected.size());
   }
 
-  /** Adds the edge at which {@code list} is. */
-  void addEdge(int owner, int listNumber, IndexedEdgeCursor list) {
-    if (size == neighbors.length) {
-      neighbors = Arrays.copyOf(neighbors, 2 * size);
-      fields = Arrays.copyOf(fields, FIELD_COUNT * neighbors.length);
+  private void writeEnd(int edge, boolean isOwner, int fieldNumber, WireWriter output) {
+    if (!isOwner) {
+      vertices.writeIdField(getNeighbor(edge), fieldNumber, output);
+      return;
     }
-    int offset = FIELD_COUNT * size;
-    fields[offset + OWNER_AND_LIST] = ((long) owner << Integer.SIZE) | listNumber;
-    fields[offset + TIMESTAMP] = list.timestampMs();
-    fields[offset + POSITION] = list.getPosition();
-    neighbors[size++] = list.neighbor();
-  }
-
-  void copyEdge(int edge, int targetEdge) {
-    neighbors[targetEdge] = neighbors[edge];
-    for (int field = 0; field < FIELD_COUNT; field++) {
-      fields[FIELD_COUNT * targetEdge + field] = fields[FIELD_COUNT * edge + field];
+    if (encodedOwner != getOwner(edge)) {
+      encodedOwner = getOwner(edge);
+      vertices.writeId(encodedOwner, ownerId.clear());
+      ownerIdView.wrap(ownerId);
     }
-  }
-
-  /** Discards the edges from {@code newSize} on. */
-  void truncate(int newSize) {
-    size = newSize;
-  }
-
-  private int getList(int edge) {
-    return (int) fields[FIELD_COUNT * edge + OWNER_AND_LIST];
+    ownerIdView.writeField(output, fieldNumber);
   }
 
   private IndexedLabel getLabel(int edge) {
-    return labels[getList(edge) / 2];
+    return labels[(int) selected.getTag(edge) >> 1];
   }
 
-  private int getSource(int edge) {
-    return getList(edge) % 2 == 0 ? getOwner(edge) : neighbors[edge];
-  }
-
-  private int getTarget(int edge) {
-    return getList(edge) % 2 == 0 ? neighbors[edge] : getOwner(edge);
+  private boolean isIncoming(int edge) {
+    return (selected.getTag(edge) & 1) != 0;
   }
 }

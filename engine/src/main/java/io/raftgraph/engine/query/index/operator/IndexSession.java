@@ -27,6 +27,7 @@ public final class IndexSession {
 
   private final IndexReader reader;
   private final WorkBudget budget = new WorkBudget();
+  private final ShardCoverage shards;
   private final CoveredVertices vertices;
   private final RowReader rows;
   private final EdgeColumns edges;
@@ -41,21 +42,25 @@ public final class IndexSession {
 
   public IndexSession(IndexReader reader, IndexLayout layout, int shardCount) {
     this.reader = reader;
-    this.vertices = new CoveredVertices(reader, shardCount, budget);
+    this.shards = new ShardCoverage(reader, shardCount);
+    this.vertices = new CoveredVertices(reader, shards, budget);
     this.rows = new RowReader(reader, layout, vertices, budget);
     this.edges = new EdgeColumns(reader, layout, vertices);
     this.scanner = new StepScanner(this, reader, edges, budget);
   }
 
+  /** Starts the reads of the state that the reader has just pinned. */
+  public void beginBatch(IndexCoverage coverage) {
+    shards.beginBatch(coverage);
+  }
+
   /** Starts a read. The reader must stay begun until {@link #finishResponse}. */
   public void beginRead(
-      IndexCoverage read,
-      long maxCost,
-      long maxExaminedEdgeCount,
-      @Nullable QueryProfiler newProfiler) {
+      long maxCost, long maxExaminedEdgeCount, @Nullable QueryProfiler newProfiler) {
     budget.reset(maxCost, maxExaminedEdgeCount);
-    vertices.reset(read);
-    edges.truncate(0);
+    shards.beginRead();
+    vertices.beginRead();
+    edges.clear();
     response.clear();
     usedTableCount = 0;
     profiler = newProfiler;
@@ -116,11 +121,13 @@ public final class IndexSession {
     addProfileSample(frontier.size());
     if (frontier.size() > 1) {
       int count = collectVertices(frontier);
-      reader.prefetchVertices(prefetchedVertices, 0, count);
+      for (IndexStep.EdgeList list : step.lists) {
+        reader.prefetchLists(prefetchedVertices, 0, count, list.label(), list.direction());
+      }
     }
     scanner.prepareStep(step);
     int[] firstEdges = new int[frontier.size() + 1];
-    firstEdges[0] = edges.size();
+    firstEdges[0] = edges.selected.size();
     for (int index = 0; index < frontier.size(); index++) {
       int vertex = frontier.getVertex(index);
       long minRank =
@@ -134,7 +141,7 @@ public final class IndexSession {
       } else if (status != EdgeListReader.COMPLETE) {
         isTruncated = true;
       }
-      firstEdges[index + 1] = edges.size();
+      firstEdges[index + 1] = edges.selected.size();
     }
     return new IndexHop(frontier, firstEdges);
   }
@@ -147,7 +154,7 @@ public final class IndexSession {
 
   /** Adds the fields that all read responses share. */
   public void finishResponse() {
-    vertices.writeShardReads(response);
+    shards.writeShardReads(response);
     addProfileSample(0);
     QueryExecution.writeSummary(isTruncated, budget.getExaminedEdgeCount(), profiler, response);
     response.writeVarintField(TraverseResponse.ANSWERED_BY_INDEX_FIELD_NUMBER, 1);
@@ -155,11 +162,13 @@ public final class IndexSession {
 
   /** Returns what the steps so far add to a response that the shards complete. */
   public PartialRead createPartialRead() {
+    WireWriter shardFields = new WireWriter();
+    shards.writeShardReads(shardFields);
     return new PartialRead(
         Slice.of(response.toByteArray()),
         isTruncated,
         budget.getExaminedEdgeCount(),
-        vertices.listShardReads(),
+        new Slice().wrap(shardFields).parseMessage(TraverseResponse.parser()).getShardsList(),
         profiler);
   }
 
@@ -169,7 +178,7 @@ public final class IndexSession {
     }
   }
 
-  /** Copies the vertices that the index knows to {@link #prefetchedVertices}, and counts them. */
+  /** Copies the vertices to {@link #prefetchedVertices}, and counts them. */
   private int collectVertices(LongTable table) {
     // The cost of using them would end the read anyway.
     if ((long) table.size() * WorkBudget.LOOKUP_COST > budget.getRemainingCost()) {
@@ -178,11 +187,9 @@ public final class IndexSession {
     if (table.size() > prefetchedVertices.length) {
       prefetchedVertices = new int[2 * table.size()];
     }
-    int count = 0;
     for (int index = 0; index < table.size(); index++) {
-      prefetchedVertices[count] = table.getVertex(index);
-      count += prefetchedVertices[count] >= 0 ? 1 : 0;
+      prefetchedVertices[index] = table.getVertex(index);
     }
-    return count;
+    return table.size();
   }
 }

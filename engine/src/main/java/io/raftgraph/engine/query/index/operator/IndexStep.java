@@ -8,10 +8,13 @@ import io.raftgraph.graph.schema.IndexedLabel;
 import io.raftgraph.graph.store.EdgeDirection;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.traversal.Aggregator;
+import io.raftgraph.graph.traversal.IntegerRange;
 import io.raftgraph.graph.traversal.Projection;
 import io.raftgraph.graph.traversal.PropertyFilter;
 import io.raftgraph.graph.traversal.TimeOrders;
 import io.raftgraph.graph.traversal.TimeWindow;
+import io.raftgraph.index.list.RunFilter;
+import io.raftgraph.protocol.PropertyType;
 import io.raftgraph.protocol.v1.Direction;
 import io.raftgraph.protocol.v1.EdgeCount;
 import io.raftgraph.protocol.v1.Share;
@@ -31,15 +34,8 @@ public final class IndexStep {
    * One list that the step selects at each vertex.
    *
    * @param excludesSelfLoops with both directions, a self-loop is represented by its out half
-   * @param filterProperty the index of the property for {@link PropertyFilter#matchesInteger}, or
-   *     -1
    */
-  record EdgeList(
-      IndexedLabel label,
-      EdgeDirection direction,
-      int number,
-      boolean excludesSelfLoops,
-      int filterProperty) {}
+  record EdgeList(IndexedLabel label, EdgeDirection direction, boolean excludesSelfLoops) {}
 
   /** An element of {@code neighbor_edges}. */
   record CountCondition(IndexStep step, EdgeCountRange range) {}
@@ -66,8 +62,12 @@ public final class IndexStep {
   /** Whether a condition other than {@link #edgeFilter} needs no row or list of the neighbor. */
   final boolean hasOtherEdgeConditions;
 
+  /** Present if the step has one list, and this is its only condition on the edge itself. */
+  final @Nullable RunFilter runFilter;
+
   private final Step step;
   private final TimeWindow window;
+  private final IndexLayout layout;
 
   /** Throws a {@link FallbackException} unless the index stores all that the conditions read. */
   public IndexStep(Step step, IndexLayout layout) {
@@ -76,12 +76,13 @@ public final class IndexStep {
 
   private IndexStep(Step step, long limit, IndexLayout layout) {
     this.step = step;
+    this.layout = layout;
     this.limit = limit;
     this.window = TimeWindow.of(step);
     this.maxDegree = step.hasMaxDegree() ? step.getMaxDegree() : Long.MAX_VALUE;
     this.fallsInTime = TimeOrders.isFalling(step.getTimeOrder());
     this.edgeFilter = step.hasEdgeFilter() ? new PropertyFilter(step.getEdgeFilter()) : null;
-    this.lists = selectLists(step, edgeFilter, layout);
+    this.lists = selectLists(step, layout);
     this.neighborIds =
         step.hasNeighbors()
             ? step.getNeighbors().getIdsList().stream()
@@ -102,6 +103,10 @@ public final class IndexStep {
             || !neighborLabels.isEmpty()
             || share != null
             || step.getDirection() == Direction.BOTH;
+    this.runFilter =
+        lists.length > 1 || hasOtherEdgeConditions
+            ? null
+            : createRunFilter(edgeFilter, lists[0].label());
     requireProperties(RequiredProperties.of(step.getEdgeFilter()));
     if (step.hasMinShare()) {
       requireProperties(new RequiredProperties(List.of(step.getMinShare().getProperty())));
@@ -129,10 +134,11 @@ public final class IndexStep {
   }
 
   /** Returns the projection of this step's edges for a request's {@code edge_properties}. */
-  public Projection createProjection(List<String> requestedNames) {
+  public IndexProjection createProjection(List<String> requestedNames) {
     List<String> names = Projection.selectNamedOrAll(requestedNames);
-    return Projection.of(
-        step.hasMinShare() ? MinShare.extendProjection(names, step.getMinShare()) : names);
+    return new IndexProjection(
+        step.hasMinShare() ? MinShare.extendProjection(names, step.getMinShare()) : names,
+        layout.getEdgeLabels());
   }
 
   public TimeWindow getWindow() {
@@ -143,12 +149,10 @@ public final class IndexStep {
     return vertexFilter != null || !countConditions.isEmpty();
   }
 
-  private static EdgeList[] selectLists(
-      Step step, @Nullable PropertyFilter filter, IndexLayout layout) {
+  private static EdgeList[] selectLists(Step step, IndexLayout layout) {
     // A step without labels also selects those that the index does not store.
     FallbackException.requireCovered(step.getLabelsCount() > 0);
     List<Slice> names = step.getLabelsList().stream().map(Slice::of).distinct().sorted().toList();
-    Slice filterName = filter == null ? null : filter.findIntegerProperty();
     List<EdgeList> lists = new ArrayList<>();
     for (EdgeDirection direction : List.of(EdgeDirection.OUT, EdgeDirection.IN)) {
       boolean isIncoming = direction == EdgeDirection.IN;
@@ -161,15 +165,22 @@ public final class IndexStep {
           throw new FallbackException(FallbackReason.UNCOVERED);
         }
         lists.add(
-            new EdgeList(
-                label,
-                direction,
-                EdgeColumns.getListNumber(label, direction),
-                isIncoming && step.getDirection() == Direction.BOTH,
-                filterName == null ? -1 : label.findProperty(filterName)));
+            new EdgeList(label, direction, isIncoming && step.getDirection() == Direction.BOTH));
       }
     }
     return lists.toArray(EdgeList[]::new);
+  }
+
+  private static @Nullable RunFilter createRunFilter(
+      @Nullable PropertyFilter filter, IndexedLabel label) {
+    if (filter == null) {
+      return RunFilter.ALL_EDGES;
+    }
+    IntegerRange range = filter.findIntegerRange();
+    int index = range == null ? -1 : label.findProperty(range.property());
+    return range != null && index >= 0 && label.getPropertyType(index) == PropertyType.INTEGER
+        ? new RunFilter(index, range.min(), range.max())
+        : null;
   }
 
   private static CountCondition compileCount(EdgeCount condition, IndexLayout layout) {

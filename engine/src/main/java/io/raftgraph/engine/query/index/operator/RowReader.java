@@ -3,10 +3,12 @@ package io.raftgraph.engine.query.index.operator;
 import static java.util.Objects.requireNonNull;
 
 import io.raftgraph.graph.schema.IndexLayout;
+import io.raftgraph.graph.schema.IndexedLabel;
 import io.raftgraph.graph.store.PropertySource;
-import io.raftgraph.graph.traversal.Projection;
+import io.raftgraph.graph.store.Varints;
 import io.raftgraph.index.IndexReader;
 import io.raftgraph.index.IndexedVertexCursor;
+import io.raftgraph.protocol.v1.PropertyMap;
 import io.raftgraph.protocol.v1.Vertex;
 import io.raftgraph.protocol.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
@@ -35,8 +37,7 @@ public final class RowReader {
       FallbackException.requireCovered(layout.findVertexLabel(vertices.getLabel(vertex)) != null);
       return false;
     }
-    FallbackException.requireCovered(
-        selection == null || selection.isCovered(requireNonNull(cursor.getIndexedLabel())));
+    FallbackException.requireCovered(selection == null || selection.isCovered(getLabel()));
     return true;
   }
 
@@ -46,7 +47,9 @@ public final class RowReader {
   }
 
   public boolean acceptsVertex(int vertex, RowSelection selection) {
-    return selection.acceptsRow(getProperties(vertex, selection));
+    return findRow(vertex, selection)
+        ? selection.acceptsRow(cursor, getLabel())
+        : selection.acceptsRow(NO_PROPERTIES);
   }
 
   /** Returns the version of the current row. */
@@ -56,18 +59,20 @@ public final class RowReader {
 
   /** Appends each selected property of the current row as field {@code fieldNumber}. */
   public void writeProperties(RowSelection selection, int fieldNumber, WireWriter output) {
-    int start = output.size();
-    cursor.writeProperties(selection.getNameFilter(), output);
-    Projection.setFieldNumber(output.array(), start, output.size(), fieldNumber);
+    selection.getProjection().writeProperties(cursor, getLabel(), fieldNumber, output);
   }
 
   /** Appends the fields of a {@link Vertex} that follow its id. */
   public void writeDetails(int vertex, RowSelection selection, WireWriter output) {
     if (findRow(vertex, selection)) {
       int start = output.beginDelimitedField(Vertex.PROPERTIES_FIELD_NUMBER);
-      cursor.writeProperties(selection.getNameFilter(), output);
+      writeProperties(selection, PropertyMap.PROPERTIES_FIELD_NUMBER, output);
       output.endDelimited(start);
-      output.writeVarintField(Vertex.VERSION_FIELD_NUMBER, cursor.version());
+      Varints.writeLong(output.writeByte(Vertex.VERSION_FIELD_NUMBER << 3), cursor.version());
     }
+  }
+
+  private IndexedLabel getLabel() {
+    return requireNonNull(cursor.getIndexedLabel());
   }
 }

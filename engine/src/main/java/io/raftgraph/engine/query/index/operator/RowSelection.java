@@ -3,12 +3,11 @@ package io.raftgraph.engine.query.index.operator;
 import io.raftgraph.graph.schema.IndexLayout;
 import io.raftgraph.graph.schema.IndexedLabel;
 import io.raftgraph.graph.store.PropertySource;
-import io.raftgraph.graph.store.Slice;
-import io.raftgraph.graph.traversal.Projection;
+import io.raftgraph.graph.traversal.IntegerRange;
 import io.raftgraph.graph.traversal.PropertyFilter;
+import io.raftgraph.index.IndexedVertexCursor;
 import io.raftgraph.protocol.v1.Filter;
 import java.util.List;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +19,13 @@ public final class RowSelection {
   private final boolean[] areLabelsCovered;
 
   private final @Nullable PropertyFilter filter;
-  private final Projection projection;
+  private final IndexProjection projection;
+
+  /** Present if it tells whether {@link #filter} accepts an integer. */
+  private final @Nullable IntegerRange range;
+
+  /** By the ordinal of a vertex label: the index of the property of {@link #range}. */
+  private final int[] rangeProperties;
 
   private RowSelection(
       RequiredProperties names,
@@ -28,11 +33,15 @@ public final class RowSelection {
       List<String> returnedNames,
       IndexLayout layout) {
     this.filter = filter;
-    this.projection = Projection.of(returnedNames);
+    this.projection = new IndexProjection(returnedNames, layout.getVertexLabels());
+    this.range = filter == null ? null : filter.findIntegerRange();
+    this.rangeProperties = new int[layout.getVertexLabels().size()];
     this.areLabelsCovered = new boolean[layout.getVertexLabels().size()];
     boolean isAnyLabelCovered = false;
     for (IndexedLabel label : layout.getVertexLabels()) {
       areLabelsCovered[label.getOrdinal()] = names.areStored(label);
+      rangeProperties[label.getOrdinal()] =
+          range == null ? -1 : label.findProperty(range.property());
       isAnyLabelCovered |= areLabelsCovered[label.getOrdinal()];
     }
     FallbackException.requireCovered(isAnyLabelCovered);
@@ -63,7 +72,19 @@ public final class RowSelection {
     return filter == null || filter.matches(row);
   }
 
-  @Nullable Predicate<Slice> getNameFilter() {
-    return projection.getNameFilter();
+  /** Like {@link #acceptsRow(PropertySource)}, for an existing row with a covered {@code label}. */
+  boolean acceptsRow(IndexedVertexCursor row, IndexedLabel label) {
+    if (range != null) {
+      // The filter also decides on the one integer that stands for all other values.
+      long value = row.getInteger(rangeProperties[label.getOrdinal()], Long.MIN_VALUE);
+      if (value != Long.MIN_VALUE) {
+        return range.contains(value);
+      }
+    }
+    return acceptsRow(row);
+  }
+
+  IndexProjection getProjection() {
+    return projection;
   }
 }

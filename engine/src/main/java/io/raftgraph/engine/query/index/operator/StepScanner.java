@@ -8,6 +8,7 @@ import io.raftgraph.graph.traversal.TimeOrders;
 import io.raftgraph.graph.traversal.TimeWindow;
 import io.raftgraph.index.IndexReader;
 import io.raftgraph.index.IndexedEdgeCursor;
+import io.raftgraph.index.list.SelectedEdges;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,7 @@ final class StepScanner {
 
   private final IndexSession session;
   private final EdgeColumns edges;
+  private final SelectedEdges selected;
   private final WorkBudget budget;
   private final ListMerge merge;
 
@@ -37,6 +39,7 @@ final class StepScanner {
   StepScanner(IndexSession session, IndexReader reader, EdgeColumns edges, WorkBudget budget) {
     this.session = session;
     this.edges = edges;
+    this.selected = edges.selected;
     this.budget = budget;
     this.merge = new ListMerge(reader);
   }
@@ -86,7 +89,7 @@ final class StepScanner {
             ? appendMatches(step, vertex, maxCount)
             : appendCandidates(step, vertex, maxCount);
     int droppedCount = matchCount == maxCount ? 1 : 0;
-    edges.truncate(edges.size() - droppedCount);
+    selected.truncate(selected.size() - droppedCount);
     budget.addExaminedEdges(countsWindow ? 0 : examinedCount - droppedCount);
     return droppedCount > 0 ? EdgeListReader.LIMITED : EdgeListReader.COMPLETE;
   }
@@ -104,7 +107,7 @@ final class StepScanner {
 
   /** Appends up to {@code maxCount} matches, and returns their number. */
   private int appendMatches(IndexStep step, int vertex, int maxCount) {
-    int firstEdge = edges.size();
+    int firstEdge = selected.size();
     int endEdge = firstEdge;
     boolean hasMore = true;
     while (hasMore && endEdge - firstEdge < maxCount) {
@@ -112,12 +115,12 @@ final class StepScanner {
       int candidateCount = (int) Math.min(2L * missingCount, MAX_CANDIDATE_COUNT);
       hasMore = appendCandidates(step, vertex, candidateCount) == candidateCount;
       edges.prefetchNeighborRows(endEdge);
-      for (int edge = endEdge; edge < edges.size() && endEdge - firstEdge < maxCount; edge++) {
+      for (int edge = endEdge; edge < selected.size() && endEdge - firstEdge < maxCount; edge++) {
         if (acceptsNeighbor(step, edges.getNeighbor(edge))) {
-          edges.copyEdge(edge, endEdge++);
+          selected.copyEdge(edge, endEdge++);
         }
       }
-      edges.truncate(endEdge);
+      selected.truncate(endEdge);
     }
     return endEdge - firstEdge;
   }
@@ -129,35 +132,53 @@ final class StepScanner {
   private int appendCandidates(IndexStep step, int vertex, int maxCount) {
     long maxReadCount = budget.getRemainingCost() / step.edgeCost;
     int readCount = 0;
-    int count = 0;
-    while (count < maxCount && readCount <= maxReadCount) {
-      int listIndex = merge.nextList();
-      if (listIndex == ListMerge.END) {
+    int firstEdge = selected.size();
+    while (selected.size() - firstEdge < maxCount && readCount <= maxReadCount) {
+      int runCount = selectRun(step, vertex, maxCount - (selected.size() - firstEdge));
+      if (runCount == 0 && !examineNextEdge(step, vertex)) {
         break;
       }
-      readCount++;
-      IndexStep.EdgeList list = step.lists[listIndex];
-      IndexedEdgeCursor cursor = merge.getCursor(listIndex);
-      if (passesEdgeFilter(step.edgeFilter, list.filterProperty(), cursor)
-          && (!step.hasOtherEdgeConditions || passesOtherConditions(step, list, vertex, cursor))) {
-        edges.addEdge(vertex, list.number(), cursor);
-        count++;
-      }
+      readCount += Math.max(1, runCount);
     }
     budget.addCost((long) readCount * step.edgeCost);
     examinedCount += readCount;
-    return count;
+    return selected.size() - firstEdge;
   }
 
-  private boolean passesEdgeFilter(
-      @Nullable PropertyFilter filter, int propertyIndex, IndexedEdgeCursor cursor) {
+  /** Returns the number of edges that the index has filtered by itself. */
+  private int selectRun(IndexStep step, int vertex, int maxCount) {
+    if (step.runFilter == null) {
+      return 0;
+    }
+    IndexStep.EdgeList list = step.lists[0];
+    long tag = EdgeColumns.createTag(vertex, list.label(), list.direction());
+    return merge.getCursor(0).selectRun(step.runFilter, maxCount, tag, selected);
+  }
+
+  /** Returns false at the end of the window. */
+  private boolean examineNextEdge(IndexStep step, int vertex) {
+    int listIndex = merge.nextList();
+    if (listIndex == ListMerge.END) {
+      return false;
+    }
+    IndexStep.EdgeList list = step.lists[listIndex];
+    IndexedEdgeCursor cursor = merge.getCursor(listIndex);
+    if (passesEdgeFilter(step.edgeFilter, cursor)
+        && (!step.hasOtherEdgeConditions || passesOtherConditions(step, list, vertex, cursor))) {
+      selected.addEdge(
+          cursor.neighbor(),
+          cursor.timestampMs(),
+          cursor.getPosition(),
+          EdgeColumns.createTag(vertex, list.label(), list.direction()));
+    }
+    return true;
+  }
+
+  private boolean passesEdgeFilter(@Nullable PropertyFilter filter, IndexedEdgeCursor cursor) {
     if (filter == null) {
       return true;
     }
-    if (propertyIndex >= 0 && cursor.hasInteger(propertyIndex)) {
-      return filter.matchesInteger(cursor.getInteger(propertyIndex));
-    }
-    budget.addCost(cursor.getSearchCost());
+    budget.addCost(1 + cursor.getSearchCost());
     return filter.matches(cursor);
   }
 
@@ -182,10 +203,10 @@ final class StepScanner {
     }
     for (int index = 0; index < step.countConditions.size(); index++) {
       IndexStep.CountCondition condition = step.countConditions.get(index);
-      int firstEdge = edges.size();
+      int firstEdge = selected.size();
       runNestedStep(condition.step(), neighbor);
-      int count = edges.size() - firstEdge;
-      edges.truncate(firstEdge);
+      int count = selected.size() - firstEdge;
+      selected.truncate(firstEdge);
       if (!condition.range().contains(count)) {
         return false;
       }
@@ -194,15 +215,15 @@ final class StepScanner {
   }
 
   private double computeThreshold(IndexStep.ShareCondition share, int vertex) {
-    int firstEdge = edges.size();
+    int firstEdge = selected.size();
     if (runNestedStep(share.totalStep(), vertex) != EdgeListReader.COMPLETE) {
       session.markTruncated();
     }
     share.total().clear();
-    for (int edge = firstEdge; edge < edges.size(); edge++) {
+    for (int edge = firstEdge; edge < selected.size(); edge++) {
       share.total().addEdge(0, edges.getDetails(edge));
     }
-    edges.truncate(firstEdge);
+    selected.truncate(firstEdge);
     return share.definition().getThreshold(share.total());
   }
 

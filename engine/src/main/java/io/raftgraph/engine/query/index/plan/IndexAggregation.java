@@ -3,6 +3,7 @@ package io.raftgraph.engine.query.index.plan;
 import io.raftgraph.engine.query.buffer.SliceTable;
 import io.raftgraph.engine.query.index.operator.EdgeColumns;
 import io.raftgraph.engine.query.index.operator.IndexHop;
+import io.raftgraph.engine.query.index.operator.IndexProjection;
 import io.raftgraph.engine.query.index.operator.IndexSession;
 import io.raftgraph.engine.query.index.operator.IndexStep;
 import io.raftgraph.engine.query.index.operator.LongTable;
@@ -16,7 +17,6 @@ import io.raftgraph.engine.query.traversal.TraversalPlan;
 import io.raftgraph.graph.schema.IndexLayout;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.traversal.Aggregator;
-import io.raftgraph.graph.traversal.Projection;
 import io.raftgraph.index.IndexedEdgeCursor;
 import io.raftgraph.protocol.v1.AggregateRequest;
 import io.raftgraph.protocol.v1.Aggregates;
@@ -148,8 +148,7 @@ final class IndexAggregation {
         output.writeVarintField(Aggregates.HOPS_FIELD_NUMBER, lastEdges.getHopCount(index));
       }
       if (edgeKey != null) {
-        EdgeColumns.writeProperties(
-            edges.getDetails(edge), edgeKey, Aggregates.EDGE_PROPERTIES_FIELD_NUMBER, output);
+        edges.writeProperties(edge, edgeKey, Aggregates.EDGE_PROPERTIES_FIELD_NUMBER, output);
       }
       if (vertexKey != null && session.getRows().findRow(edges.getNeighbor(edge), vertexKey)) {
         session
@@ -176,7 +175,7 @@ final class IndexAggregation {
   private final Aggregator neighborEdgeAggregator;
   private final @Nullable RowSelection vertexProperties;
   private final @Nullable IndexStep neighborStep;
-  private final @Nullable Projection edgeKey;
+  private final @Nullable IndexProjection edgeKey;
   private final @Nullable RowSelection vertexKey;
 
   IndexAggregation(TraversalPlan plan, IndexStep lastStep, IndexLayout layout) {
@@ -197,7 +196,7 @@ final class IndexAggregation {
     this.edgeKey =
         request.getGroupByEdgePropertiesCount() == 0
             ? null
-            : Projection.of(request.getGroupByEdgePropertiesList());
+            : new IndexProjection(request.getGroupByEdgePropertiesList(), layout.getEdgeLabels());
     AggregateRequest neighborEdges =
         AggregateRequests.convertNeighborEdges(request.getNeighborEdges());
     this.neighborEdgeAggregator = Aggregator.create(neighborEdges, "edge of a neighbor");

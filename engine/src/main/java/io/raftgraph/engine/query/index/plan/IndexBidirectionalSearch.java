@@ -3,6 +3,7 @@ package io.raftgraph.engine.query.index.plan;
 import io.raftgraph.engine.query.index.operator.EdgeColumns;
 import io.raftgraph.engine.query.index.operator.FallbackException;
 import io.raftgraph.engine.query.index.operator.IndexHop;
+import io.raftgraph.engine.query.index.operator.IndexProjection;
 import io.raftgraph.engine.query.index.operator.IndexSession;
 import io.raftgraph.engine.query.index.operator.IndexStep;
 import io.raftgraph.engine.query.index.operator.LongTable;
@@ -11,7 +12,6 @@ import io.raftgraph.engine.query.request.Steps;
 import io.raftgraph.engine.query.search.PathRules;
 import io.raftgraph.graph.schema.IndexLayout;
 import io.raftgraph.graph.store.Slice;
-import io.raftgraph.graph.traversal.Projection;
 import io.raftgraph.graph.traversal.TimeWindow;
 import io.raftgraph.protocol.v1.FindPathsRequest;
 import io.raftgraph.protocol.v1.FindPathsResponse;
@@ -69,7 +69,7 @@ final class IndexBidirectionalSearch implements IndexPlan {
   private final IndexStep backwardStep;
   private final Slice targetId;
   private final int maxHopCount;
-  private final Projection projection;
+  private final IndexProjection projection;
 
   IndexBidirectionalSearch(FindPathsRequest request, IndexLayout layout) {
     this.forwardStep = new IndexStep(request.getStep(), layout);

@@ -1,8 +1,8 @@
 package io.raftgraph.engine.query.index.plan;
 
-import io.raftgraph.engine.query.index.operator.EdgeColumns;
 import io.raftgraph.engine.query.index.operator.FallbackException;
 import io.raftgraph.engine.query.index.operator.FallbackReason;
+import io.raftgraph.engine.query.index.operator.IndexProjection;
 import io.raftgraph.engine.query.index.operator.IndexSession;
 import io.raftgraph.graph.schema.IndexLayout;
 import io.raftgraph.graph.schema.IndexedLabel;
@@ -22,7 +22,7 @@ final class IndexEdgeGet implements IndexPlan {
   private final IndexedLabel label;
   private final Slice targetId;
   private final Slice key;
-  private final Projection projection;
+  private final IndexProjection projection;
 
   IndexEdgeGet(GetRequest request, IndexLayout layout) {
     GetRequest.EdgeId edge = request.getEdge();
@@ -33,7 +33,9 @@ final class IndexEdgeGet implements IndexPlan {
     this.label = found;
     this.targetId = Slice.of(edge.getTarget().toByteArray());
     this.key = Slice.of(edge.getKey());
-    this.projection = Projection.of(Projection.selectNamedOrAll(request.getPropertiesList()));
+    this.projection =
+        new IndexProjection(
+            Projection.selectNamedOrAll(request.getPropertiesList()), layout.getEdgeLabels());
   }
 
   @Override
@@ -58,8 +60,7 @@ final class IndexEdgeGet implements IndexPlan {
       if (list.neighbor() == target && list.key().equals(key)) {
         WireWriter response = session.getResponse();
         response.writeVarintField(GetResponse.FOUND_FIELD_NUMBER, 1);
-        EdgeColumns.writeProperties(
-            list, projection, GetResponse.PROPERTIES_FIELD_NUMBER, response);
+        projection.writeProperties(list, label, GetResponse.PROPERTIES_FIELD_NUMBER, response);
         response.writeVarintField(GetResponse.VERSION_FIELD_NUMBER, list.version());
         response.writeVarintField(GetResponse.TIMESTAMP_MS_FIELD_NUMBER, list.timestampMs());
         return;

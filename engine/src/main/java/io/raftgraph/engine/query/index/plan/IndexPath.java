@@ -1,8 +1,8 @@
 package io.raftgraph.engine.query.index.plan;
 
 import io.raftgraph.engine.query.index.operator.EdgeColumns;
+import io.raftgraph.engine.query.index.operator.IndexProjection;
 import io.raftgraph.engine.query.index.operator.IndexSession;
-import io.raftgraph.graph.traversal.Projection;
 import io.raftgraph.protocol.v1.GraphPath;
 import io.raftgraph.protocol.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +34,7 @@ record IndexPath(
   }
 
   /** Appends this path as the fields of a {@link GraphPath}. */
-  void writePath(IndexSession session, Projection projection) {
+  void writePath(IndexSession session, IndexProjection projection) {
     if (parent != null) {
       parent.writePath(session, projection);
       writeEdge(session, projection);
@@ -43,7 +43,7 @@ record IndexPath(
   }
 
   /** Continues a {@link GraphPath} that has reached the end of this path to its start. */
-  void writeReturnPath(IndexSession session, Projection projection) {
+  void writeReturnPath(IndexSession session, IndexProjection projection) {
     if (parent != null) {
       writeEdge(session, projection);
       parent.writeVertex(session);
@@ -51,7 +51,7 @@ record IndexPath(
     }
   }
 
-  private void writeEdge(IndexSession session, Projection projection) {
+  private void writeEdge(IndexSession session, IndexProjection projection) {
     WireWriter response = session.getResponse();
     int oldSize = response.size();
     session.getEdges().writeEdgeField(edge, projection, GraphPath.EDGES_FIELD_NUMBER, response);

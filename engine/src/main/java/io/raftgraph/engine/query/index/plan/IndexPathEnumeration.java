@@ -3,12 +3,12 @@ package io.raftgraph.engine.query.index.plan;
 import io.raftgraph.engine.query.buffer.SliceTable;
 import io.raftgraph.engine.query.index.operator.EdgeColumns;
 import io.raftgraph.engine.query.index.operator.IndexHop;
+import io.raftgraph.engine.query.index.operator.IndexProjection;
 import io.raftgraph.engine.query.index.operator.IndexSession;
 import io.raftgraph.engine.query.index.operator.LongTable;
 import io.raftgraph.engine.query.request.Steps;
 import io.raftgraph.engine.query.traversal.TraversalPlan;
 import io.raftgraph.graph.store.Slice;
-import io.raftgraph.graph.traversal.Projection;
 import io.raftgraph.graph.traversal.TimeOrders;
 import io.raftgraph.protocol.v1.GraphPath;
 import io.raftgraph.protocol.v1.Step;
@@ -24,7 +24,7 @@ final class IndexPathEnumeration {
   private final EdgeColumns edges;
   private final TraverseRequest request;
   private final List<List<IndexHop>> hops;
-  private final List<Projection> projections;
+  private final List<IndexProjection> projections;
   private final LongTable starts;
   private final ElementWriter writer;
   private final boolean isSimple;
@@ -45,7 +45,7 @@ final class IndexPathEnumeration {
       IndexSession session,
       TraversalPlan plan,
       List<List<IndexHop>> hops,
-      List<Projection> projections,
+      List<IndexProjection> projections,
       LongTable starts) {
     this.session = session;
     this.edges = session.getEdges();

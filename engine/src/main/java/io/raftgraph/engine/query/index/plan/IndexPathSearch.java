@@ -3,6 +3,7 @@ package io.raftgraph.engine.query.index.plan;
 import io.raftgraph.engine.query.index.operator.EdgeColumns;
 import io.raftgraph.engine.query.index.operator.FallbackException;
 import io.raftgraph.engine.query.index.operator.IndexHop;
+import io.raftgraph.engine.query.index.operator.IndexProjection;
 import io.raftgraph.engine.query.index.operator.IndexSession;
 import io.raftgraph.engine.query.index.operator.IndexStep;
 import io.raftgraph.engine.query.index.operator.LongTable;
@@ -13,7 +14,6 @@ import io.raftgraph.engine.query.search.PathPlan;
 import io.raftgraph.engine.query.search.PathRules;
 import io.raftgraph.graph.schema.IndexLayout;
 import io.raftgraph.graph.store.Slice;
-import io.raftgraph.graph.traversal.Projection;
 import io.raftgraph.graph.traversal.TimeOrders;
 import io.raftgraph.graph.traversal.TimeWindow;
 import io.raftgraph.index.IndexReader;
@@ -191,7 +191,7 @@ final class IndexPathSearch implements IndexPlan {
   private final PathRules rules;
   private final IndexStep step;
   private final boolean hasWholeEdges;
-  private final Projection projection;
+  private final IndexProjection projection;
   private final @Nullable Slice targetId;
   private final @Nullable RowSelection until;
 

@@ -3,6 +3,7 @@ package io.raftgraph.engine.query.index.plan;
 import io.raftgraph.engine.query.index.operator.EdgeColumns;
 import io.raftgraph.engine.query.index.operator.FallbackException;
 import io.raftgraph.engine.query.index.operator.IndexHop;
+import io.raftgraph.engine.query.index.operator.IndexProjection;
 import io.raftgraph.engine.query.index.operator.IndexSession;
 import io.raftgraph.engine.query.index.operator.IndexStep;
 import io.raftgraph.engine.query.index.operator.LongTable;
@@ -12,7 +13,6 @@ import io.raftgraph.engine.query.operator.FilteredExpansion;
 import io.raftgraph.engine.query.search.SubgraphPlan;
 import io.raftgraph.graph.schema.IndexLayout;
 import io.raftgraph.graph.store.Slice;
-import io.raftgraph.graph.traversal.Projection;
 import io.raftgraph.graph.traversal.TimeWindow;
 import io.raftgraph.protocol.v1.Direction;
 import io.raftgraph.protocol.v1.SubgraphRequest;
@@ -25,7 +25,7 @@ final class IndexSubgraphSearch implements IndexPlan {
   private final SubgraphRequest request;
   private final long maxVertexCount;
   private final IndexStep step;
-  private final Projection projection;
+  private final IndexProjection projection;
   private final @Nullable RowSelection vertexProperties;
 
   IndexSubgraphSearch(SubgraphPlan plan, IndexLayout layout) {

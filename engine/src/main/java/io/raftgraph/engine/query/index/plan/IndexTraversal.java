@@ -3,6 +3,7 @@ package io.raftgraph.engine.query.index.plan;
 import io.raftgraph.engine.query.index.operator.EdgeColumns;
 import io.raftgraph.engine.query.index.operator.FallbackException;
 import io.raftgraph.engine.query.index.operator.IndexHop;
+import io.raftgraph.engine.query.index.operator.IndexProjection;
 import io.raftgraph.engine.query.index.operator.IndexSession;
 import io.raftgraph.engine.query.index.operator.IndexStep;
 import io.raftgraph.engine.query.index.operator.LongTable;
@@ -11,7 +12,6 @@ import io.raftgraph.engine.query.operator.FilteredExpansion;
 import io.raftgraph.engine.query.traversal.TraversalPlan;
 import io.raftgraph.graph.schema.IndexLayout;
 import io.raftgraph.graph.store.Slice;
-import io.raftgraph.graph.traversal.Projection;
 import io.raftgraph.graph.traversal.TimeWindow;
 import io.raftgraph.protocol.v1.Direction;
 import io.raftgraph.protocol.v1.Step;
@@ -28,7 +28,7 @@ final class IndexTraversal implements IndexPlan {
   private final List<IndexStep> steps = new ArrayList<>();
 
   /** By step. */
-  private final List<Projection> edgeProjections = new ArrayList<>();
+  private final List<IndexProjection> edgeProjections = new ArrayList<>();
 
   private final @Nullable RowSelection vertexProperties;
   private final @Nullable IndexAggregation aggregation;
