@@ -40,6 +40,11 @@ public final class WriteChecker {
             CompletableFuture.runAsync(this::checkDeviceUses));
     IntStream.range(0, history.getEndPayment()).parallel().forEach(this::checkPayment);
     sequentialChecks.join();
+    long wrongCount = history.countWrongImportedEdges();
+    if (wrongCount > 0) {
+      violations.addViolation(
+          wrongCount + " imported edges do not have each half once in the stream");
+    }
   }
 
   private void checkPayment(int payment) {

@@ -1,5 +1,6 @@
 package io.raftgraph.bench.check;
 
+import io.raftgraph.bench.workload.Workload;
 import io.raftgraph.protocol.v1.MutationResult;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
@@ -8,7 +9,9 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 
 /**
  * The acknowledgements and changes of all payments since the data set was loaded. Times are
@@ -22,6 +25,8 @@ public final class WriteHistory {
   static final byte REFUSED = -1;
 
   private static final int FORMAT_VERSION = 2;
+  private static final int OUT_HALF = 1;
+  private static final int IN_HALF = 1 << 16;
 
   /** The changes of vertices and of out halves. */
   final ChangeLog decidedChanges = new ChangeLog();
@@ -35,6 +40,10 @@ public final class WriteHistory {
   byte[] acknowledgedOutcomes = new byte[0];
   private IntUnaryOperator earliestSendTicks = _ -> 0;
   private long clusterChangeCount;
+
+  /** By row of an import: the halves that the stream has delivered. */
+  private volatile AtomicIntegerArray importedHalves = new AtomicIntegerArray(0);
+
   private final int shardCount;
 
   public WriteHistory(int shardCount) {
@@ -79,6 +88,21 @@ public final class WriteHistory {
     acknowledgedOutcomes[payment] = (byte) result.getOutcomeValue();
   }
 
+  /**
+   * Precedes an import of {@code rowCount} edges with ids from {@link
+   * Workload#FIRST_IMPORTED_EDGE_ID} on.
+   */
+  public void expectImportedEdges(int rowCount) {
+    importedHalves = new AtomicIntegerArray(rowCount);
+  }
+
+  /** Counts the imported edges of which the stream did not deliver each half exactly once. */
+  long countWrongImportedEdges() {
+    return IntStream.range(0, importedHalves.length())
+        .filter(row -> importedHalves.get(row) != OUT_HALF + IN_HALF)
+        .count();
+  }
+
   public void recordRefusal(int payment) {
     acknowledgedOutcomes[payment] = REFUSED;
   }
@@ -87,7 +111,10 @@ public final class WriteHistory {
   public void recordChange(ChangeDecoder change, long sequence, int tick, Violations violations) {
     ChangeLog log = change.isInHalf() ? inHalfChanges : decidedChanges;
     int payment = change.getPayment();
-    if (payment < 0 || payment >= getEndPayment()) {
+    int importedRow = payment - Workload.FIRST_IMPORTED_EDGE_ID;
+    if (importedRow >= 0 && importedRow < importedHalves.length()) {
+      importedHalves.addAndGet(importedRow, change.isInHalf() ? IN_HALF : OUT_HALF);
+    } else if (payment < 0 || payment >= getEndPayment()) {
       violations.addViolation("the change with sequence " + sequence + " belongs to no payment");
     } else if (log.sequences[payment] != 0) {
       violations.addViolation("payment " + payment + " appears in the stream twice");

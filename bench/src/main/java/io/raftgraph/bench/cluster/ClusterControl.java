@@ -31,6 +31,12 @@ public interface ClusterControl extends Closeable {
   /** Applies {@code fault} to a running node until the result is closed. */
   Closeable injectFault(int nodeId, SlowFault fault, long seed) throws IOException;
 
+  /**
+   * Runs a {@code raftgraph} command of the nodes' release on this cluster, at a low priority, and
+   * returns its output.
+   */
+  String runCommand(String... arguments);
+
   /** Changes settings of a node from its next start on. */
   void updateSettings(int nodeId, Map<String, String> changes);
 

@@ -23,6 +23,7 @@ import java.util.stream.Stream;
 public final class PaymentLoad {
   public static final Duration CHECK_LIMIT = Duration.ofMillis(50);
   public static final Duration WRITE_LIMIT = Duration.ofMillis(25);
+  private static final Duration SEND_DELAY_LIMIT = Duration.ofMillis(5);
 
   private final Workload workload;
   private final Schedule schedule;
@@ -34,6 +35,7 @@ public final class PaymentLoad {
   private final AnswerLog answers;
   private final LatencySeries writeLatencies;
   private final LatencySeries checkLatencies;
+  private final LatencySeries sendDelays;
   private final LongAdder edgesExamined = new LongAdder();
   private final LongAdder indexedCheckCount = new LongAdder();
   private final List<LongAdder> indexedCountsByQuery =
@@ -64,6 +66,7 @@ public final class PaymentLoad {
     firstPayment = history.getEndPayment();
     driver = new OpenLoopDriver(schedule, partition);
     writeLatencies = new LatencySeries(schedule, WRITE_LIMIT);
+    sendDelays = new LatencySeries(schedule, SEND_DELAY_LIMIT);
     checkLatencies = new LatencySeries(schedule, CHECK_LIMIT);
     history.prepareRun(
         Math.addExact(firstPayment, schedule.getOperationCount()),
@@ -121,6 +124,10 @@ public final class PaymentLoad {
     return writeLatencies;
   }
 
+  public LatencySeries getSendDelays() {
+    return sendDelays;
+  }
+
   public LatencySeries getCheckLatencies() {
     return checkLatencies;
   }
@@ -158,7 +165,7 @@ public final class PaymentLoad {
   private final class Payment implements PaymentTarget.Callback {
     private final int row;
     private final long intendedNs;
-    private final int sendTick = Schedule.toTick(schedule.getElapsedNs());
+    private final int sendTick;
     private int pendingQueryCount = parts.contains(PaymentPart.CHECKS) ? RiskCheck.QUERY_COUNT : 0;
     private boolean writePending = parts.contains(PaymentPart.WRITES);
     private boolean queryFailed;
@@ -168,6 +175,9 @@ public final class PaymentLoad {
     Payment(int row, long intendedNs) {
       this.row = row;
       this.intendedNs = intendedNs;
+      long nowNs = schedule.getElapsedNs();
+      sendTick = Schedule.toTick(nowNs);
+      sendDelays.recordLatency(intendedNs, nowNs, true);
     }
 
     void sendRequests(PaymentTarget target) {

@@ -7,7 +7,6 @@ import io.raftgraph.bench.cluster.RequestEncoder;
 import io.raftgraph.bench.workload.DataSet;
 import io.raftgraph.bench.workload.EdgeLabel;
 import io.raftgraph.bench.workload.GeneratedEdge;
-import io.raftgraph.bench.workload.Keys;
 import io.raftgraph.bench.workload.PaymentWrite;
 import io.raftgraph.bench.workload.PropertyNames;
 import io.raftgraph.bench.workload.RiskCheck;
@@ -228,7 +227,7 @@ public final class OperationCatalog {
   private VertexId getAccount(int index) {
     return Elements.createVertexId(
         VertexLabel.ACCOUNT.getText(),
-        Keys.formatKey(dataSet.getKeys().getVertexKey(VertexLabel.ACCOUNT, index)));
+        dataSet.getKeys().formatVertexKey(VertexLabel.ACCOUNT, index));
   }
 
   private GetRequest createEdgeGet(GeneratedEdge edge) {

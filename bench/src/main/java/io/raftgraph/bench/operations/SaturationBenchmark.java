@@ -13,10 +13,12 @@ import io.raftgraph.client.RaftGraphClient;
 import io.raftgraph.client.UnaryCalls;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.FindPathsRequest;
+import io.raftgraph.protocol.v1.GetRequest;
 import io.raftgraph.protocol.v1.MultiReadRequest;
 import io.raftgraph.protocol.v1.MultiReadResponse;
 import io.raftgraph.protocol.v1.NodeInfo;
 import io.raftgraph.protocol.v1.ReadResult;
+import io.raftgraph.protocol.v1.SubgraphRequest;
 import io.raftgraph.protocol.v1.TraverseRequest;
 import io.raftgraph.protocol.v1.WriteRequest;
 import io.raftgraph.server.api.ApiMethod;
@@ -191,12 +193,13 @@ public final class SaturationBenchmark implements AutoCloseable {
     };
   }
 
-  private static CompletableFuture<? extends Message> sendAsync(
-      RaftGraphClient client, Message request) {
+  static CompletableFuture<? extends Message> sendAsync(RaftGraphClient client, Message request) {
     return switch (request) {
       case WriteRequest write -> client.writeAsync(write);
       case TraverseRequest traversal -> client.traverseAsync(traversal);
       case FindPathsRequest search -> client.findPathsAsync(search);
+      case GetRequest get -> client.getAsync(get);
+      case SubgraphRequest subgraph -> client.subgraphAsync(subgraph);
       default -> client.multiReadAsync((MultiReadRequest) request);
     };
   }

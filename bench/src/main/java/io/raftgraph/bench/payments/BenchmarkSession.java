@@ -24,9 +24,9 @@ import io.raftgraph.protocol.v1.NodeInfo;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +46,7 @@ public final class BenchmarkSession implements Closeable {
   private final CpuPlan cpuPlan;
   private final @Nullable ClusterControl control;
   private final Supplier<ClientBuilder> clientBuilders;
-  private final Map<String, ClientGroup> clientGroups = new HashMap<>();
+  private final Map<String, ClientGroup> clientGroups = new ConcurrentHashMap<>();
 
   /** Replaces the root token of a secured cluster that the session has started. */
   private @Nullable String applicationToken;
@@ -109,7 +109,8 @@ public final class BenchmarkSession implements Closeable {
         .applySchema(ApplySchemaRequest.newBuilder().setSchema(schema.createSchema()).build());
   }
 
-  void loadDataSet(BenchmarkSchema schema) {
+  /** Like {@link #loadDataSet()}, with another schema than that of the options. */
+  public void loadDataSet(BenchmarkSchema schema) {
     if (schema != BenchmarkSchema.NONE && options.generator().index() == 0) {
       applySchema(schema);
     }

@@ -2,6 +2,7 @@ package io.raftgraph.bench.payments;
 
 import static java.util.Objects.requireNonNull;
 
+import io.raftgraph.bench.breakdown.CounterHistory;
 import io.raftgraph.bench.check.AnswerChecker;
 import io.raftgraph.bench.check.Violations;
 import io.raftgraph.bench.check.WriteChecker;
@@ -25,7 +26,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +56,7 @@ public final class PaymentRun {
       AnswerChecker.Result answers,
       Violations violations,
       Map<String, Double> nodeCounters,
+      CounterHistory counterHistory,
       Duration generatorCpuTime,
       double stealPercent,
       StatusResponse finalStatus,
@@ -66,6 +67,7 @@ public final class PaymentRun {
   private final Schedule schedule;
   private final Violations violations = new Violations();
   private final NodeCounters counters = new NodeCounters();
+  private final CounterHistory counterHistory = new CounterHistory();
   private final PaymentLoad load;
   private final ConsumerFleet consumers;
   private @Nullable Duration initialCpuTime;
@@ -156,6 +158,10 @@ public final class PaymentRun {
     return counters.getTotals().getOrDefault(name, 0.0);
   }
 
+  public Violations getViolations() {
+    return violations;
+  }
+
   public Schedule getSchedule() {
     return schedule;
   }
@@ -206,6 +212,7 @@ public final class PaymentRun {
     try {
       StatusResponse status = session.getAdminClient().getStatus();
       counters.addSample(status);
+      counterHistory.addSample(schedule.getMeasuredTime(), counters.copyTotalsByNode());
       return Optional.of(status);
     } catch (RaftGraphException failure) {
       session.reportProgress("A status request failed: " + failure.getMessage());
@@ -221,7 +228,8 @@ public final class PaymentRun {
     Duration cpuTime = getProcessCpuTime().minus(requireNonNull(initialCpuTime));
     double stealPercent = CpuTimes.readTimes().getStealPercentSince(initialMachineTimes);
     StatusResponse finalStatus = sampleStatus().orElse(StatusResponse.getDefaultInstance());
-    Map<String, Double> nodeCounters = new TreeMap<>(counters.getTotals());
+    Map<String, Double> nodeCounters = counters.getTotals();
+    nodeCounters.keySet().removeIf(name -> name.contains("{"));
     drainStreams();
     consumers.stopAndCheck();
     session.getCpuPlan().unpinGenerator();
@@ -241,6 +249,7 @@ public final class PaymentRun {
         answers,
         violations,
         nodeCounters,
+        counterHistory,
         cpuTime,
         stealPercent,
         finalStatus,

@@ -147,6 +147,7 @@ public final class PaymentsBenchmark {
 
   private void prepareData(BenchmarkSession session) throws IOException {
     if (plan.loadsData()) {
+      plan.scenario().prepareCluster(session);
       session.loadDataSet(plan.scenario().getInitialSchema(options.schema()));
     } else if (plan.historyFile() != null && Files.exists(plan.historyFile())) {
       session.getHistory().loadFile(plan.historyFile());

@@ -1,9 +1,11 @@
 package io.raftgraph.bench.payments;
 
 import com.fasterxml.jackson.annotation.JsonAnyGetter;
+import io.raftgraph.bench.breakdown.PhaseTime;
 import io.raftgraph.bench.check.AnswerChecker;
 import io.raftgraph.bench.cluster.ClusterStatuses;
 import io.raftgraph.bench.cluster.NodeCounters;
+import io.raftgraph.bench.load.LatencySummary;
 import io.raftgraph.bench.load.PaymentLoad;
 import io.raftgraph.bench.load.PaymentPart;
 import io.raftgraph.bench.load.Schedule;
@@ -22,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * The result of a run. Details come first, so that the verdict ends the output.
  *
  * @param trials the runs of a search for the highest rate, in order
+ * @param sendDelay how late the generator sent the payments; part of every latency
  * @param stealPercent the share of this machine's CPU time that the hypervisor gave to other guests
  * @param counts decided by {@code stealPercent} alone
  * @param paymentsPerSecond the offered rate; after a search the highest that passed, or 0
@@ -29,11 +32,13 @@ import org.jspecify.annotations.Nullable;
 public record PaymentsReport(
     List<Period> timeline,
     Map<String, Double> nodeCounters,
+    List<PhaseTime> timeBreakdown,
     List<Trial> trials,
     Setup setup,
     @Nullable IndexUse index,
     @JsonAnyGetter Map<String, Object> scenarioFields,
     Period latency,
+    LatencySummary sendDelay,
     Cost cost,
     Map<ErrorCode, PaymentLoad.Failures> failures,
     AnswerChecker.Result answers,
@@ -154,6 +159,18 @@ public record PaymentsReport(
             .mapToObj(second -> Period.summarize(result, second, second + 1))
             .toList(),
         result.nodeCounters(),
+        (scenario.phases().isEmpty()
+                ? List.of(new Scenario.Phase("all", 0, seconds))
+                : scenario.phases())
+            .stream()
+                .map(
+                    phase ->
+                        PhaseTime.create(
+                            result.counterHistory(),
+                            phase.name(),
+                            phase.fromSecond(),
+                            Math.min(seconds, phase.toSecond())))
+                .toList(),
         List.of(),
         new Setup(
             session.getOptions().seed(),
@@ -170,6 +187,7 @@ public record PaymentsReport(
         IndexUse.create(result, total.check().count()),
         scenario.fields(),
         total,
+        result.load().getSendDelays().summarizeAll(),
         computeCost(
             result,
             Math.max(total.write().count(), total.check().count()),
@@ -193,11 +211,13 @@ public record PaymentsReport(
     return new PaymentsReport(
         timeline,
         nodeCounters,
+        timeBreakdown,
         searchTrials,
         setup,
         index,
         scenarioFields,
         latency,
+        sendDelay,
         cost,
         failures,
         answers,

@@ -16,4 +16,13 @@ public record Period(
         result.load().getCheckLatencies().summarizeSeconds(fromSecond, toSecond),
         result.deliveryLatencies().summarizeSeconds(fromSecond, toSecond));
   }
+
+  /** Returns the write or the check p99 divided by that of {@code normal}, whichever is larger. */
+  public double computeP99Ratio(Period normal) {
+    return Math.max(divideP99(write, normal.write), divideP99(check, normal.check));
+  }
+
+  private static double divideP99(LatencySummary latency, LatencySummary normal) {
+    return normal.count() == 0 ? 0 : latency.p99Ms() / normal.p99Ms();
+  }
 }

@@ -41,6 +41,9 @@ public interface Scenario {
     return schema;
   }
 
+  /** Runs on a new cluster, before its data is loaded. */
+  default void prepareCluster(BenchmarkSession session) throws IOException {}
+
   default boolean needsNetworkFaults() {
     return false;
   }

@@ -13,6 +13,9 @@ import java.time.Duration;
 public final class Workload {
   public static final int NO_PAYMENT = -1;
 
+  /** Edges that an import adds during a run have ids from this one on, above every payment. */
+  public static final int FIRST_IMPORTED_EDGE_ID = 1 << 30;
+
   private static final int BLOCK_SIZE = 100;
   private static final int SLOT_STRIDE = 37;
   private static final int INVERSE_SLOT_STRIDE = 73;

@@ -12,5 +12,6 @@ import picocli.CommandLine.Command;
       RepairCommand.class,
       LoadCommand.class,
       OperationsCommand.class,
+      ShapesCommand.class,
     })
 public final class BenchCommand {}

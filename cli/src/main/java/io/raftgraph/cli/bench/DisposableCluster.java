@@ -61,6 +61,11 @@ final class DisposableCluster implements ClusterControl {
   }
 
   @Override
+  public String runCommand(String... arguments) {
+    return cluster.runCommand(arguments);
+  }
+
+  @Override
   public void updateSettings(int nodeId, Map<String, String> changes) {
     cluster.updateSettings(nodeId, changes);
   }

@@ -37,7 +37,8 @@ final class PaymentsCommand implements Callable<Integer> {
   @Option(
       names = "--duration",
       paramLabel = "D",
-      description = "The measured time. The rack is down from 20%% to 60%% of it.")
+      description =
+          "The measured time. The rack is down from 20%% to 60%% of it. Default: that of the profile, but 1m for overload and the scenarios after it.")
   @Nullable Duration duration;
 
   @Option(

@@ -1,13 +1,20 @@
 package io.raftgraph.cli.bench;
 
+import io.raftgraph.bench.cluster.ClusterShape;
 import io.raftgraph.bench.cluster.CpuPlan;
 import io.raftgraph.bench.cluster.SlowFault;
 import io.raftgraph.bench.payments.Profile;
 import io.raftgraph.bench.payments.Scenario;
 import io.raftgraph.bench.payments.SessionOptions;
+import io.raftgraph.bench.scenario.CpuShortage;
+import io.raftgraph.bench.scenario.IndexBuild;
+import io.raftgraph.bench.scenario.IndexNodeLoss;
+import io.raftgraph.bench.scenario.LiveImport;
+import io.raftgraph.bench.scenario.NodeAddition;
 import io.raftgraph.bench.scenario.Overload;
 import io.raftgraph.bench.scenario.RackRestart;
 import io.raftgraph.bench.scenario.SlowNodes;
+import io.raftgraph.bench.scenario.SnapshotBootstrap;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,7 +32,7 @@ final class ScenarioOptions {
       names = "--scenario",
       paramLabel = "NAME",
       description =
-          "rack-restart, steady, slow-node or overload. Default: rack-restart, or steady with --address.")
+          "rack-restart, steady, slow-node, overload, import, snapshot, add-nodes, index-build, index-loss or cpu-steal. Default: rack-restart, or steady with --address.")
   @Nullable String name;
 
   @Option(
@@ -74,12 +81,32 @@ final class ScenarioOptions {
           "with --address, use --scenario steady or overload, and inject the faults yourself");
       return Scenario.STEADY;
     }
+    output.requireUsage(
+        allowsSearch() || duration.toSeconds() >= 3, "--duration must be at least 3s");
     boolean isPinned =
         CpuPlan.create(cluster.nodeCount(), cluster.coresPerNode()).getCoresPerNode() > 0;
     return switch (Objects.requireNonNullElse(name, "rack-restart")) {
       case "rack-restart" -> new RackRestart();
       case "steady" -> Scenario.STEADY;
       case "slow-node" -> createSlowNodes(isPinned, output);
+      case "import" -> new LiveImport();
+      case "snapshot" -> new SnapshotBootstrap();
+      case "add-nodes" -> {
+        output.requireUsage(
+            cluster.nodeCount() > ClusterShape.RACK_COUNT,
+            "--scenario add-nodes needs at least 4 --nodes");
+        yield new NodeAddition(cluster.nodeCount());
+      }
+      case "index-build", "index-loss" -> {
+        output.requireUsage(
+            cluster.indexNodeCount() > 0, "--scenario " + name + " needs an index node");
+        yield "index-build".equals(name) ? new IndexBuild() : new IndexNodeLoss();
+      }
+      case "cpu-steal" -> {
+        output.requireUsage(
+            isPinned, "--scenario cpu-steal requires nodes that are pinned with --cores");
+        yield new CpuShortage();
+      }
       default -> throw output.createUsageError("--scenario " + name + " is unknown; see --help");
     };
   }

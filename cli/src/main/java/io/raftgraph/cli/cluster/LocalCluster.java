@@ -17,6 +17,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
@@ -265,6 +266,15 @@ public final class LocalCluster {
     configureNode(nodeId, settings, getNode(nodeId).cpuList());
   }
 
+  /**
+   * Runs a {@code raftgraph} command of the nodes' program on this cluster, and returns its output.
+   */
+  public String runCommand(String... arguments) {
+    List<String> command = new ArrayList<>(List.of(arguments));
+    command.add("--address=" + String.join(",", getGrpcAddresses()));
+    return program.runCommand(credentials, command);
+  }
+
   /** Waits until every shard has a leader and all its replicas. */
   public void awaitComplete() {
     int nodeId = getNodeIds().stream().filter(this::isRunning).findFirst().orElse(1);
@@ -289,8 +299,7 @@ public final class LocalCluster {
     int replicaCount =
         options.replicaCount.orElse(
             Math.min(ClusterOptions.DEFAULT_REPLICA_COUNT, options.nodeCount));
-    Path home = program.home();
-    if (home == null) {
+    if (program.home() == null) {
       ClusterInitializer.createCluster(
           createClientBuilder().setTimeout(CALL_TIMEOUT),
           getGrpcAddresses(),
@@ -298,14 +307,7 @@ public final class LocalCluster {
           replicaCount);
     } else {
       // The requests that create a cluster differ between releases.
-      NodeProgram.runCommand(
-          home,
-          credentials,
-          "admin",
-          "init",
-          "--address=" + String.join(",", getGrpcAddresses()),
-          "--shards=" + options.shardCount,
-          "--replicas=" + replicaCount);
+      runCommand("admin", "init", "--shards=" + options.shardCount, "--replicas=" + replicaCount);
     }
     awaitNode(
         1,

@@ -58,22 +58,27 @@ public record NodeProgram(
 
   /** Returns whether the release in {@code home} has the setting {@code key}. */
   public static boolean hasSetting(Path home, String key) {
-    return runCommand(home, ClientCredentials.NONE, "settings").contains("\n" + key + ":");
+    return new NodeProgram(home, false, List.of())
+        .runCommand(ClientCredentials.NONE, List.of("settings"))
+        .contains("\n" + key + ":");
   }
 
-  /** Runs a command of the release in {@code home}, and returns its output. */
-  static String runCommand(Path home, ClientCredentials credentials, String... arguments) {
+  /** Runs a {@code raftgraph} command at a low priority, and returns its output. */
+  String runCommand(ClientCredentials credentials, List<String> arguments) {
     List<String> command =
         new ArrayList<>(
             List.of(
+                "nice",
                 getJavaPath(),
                 "--enable-native-access=ALL-UNNAMED",
                 "--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",
+                "-XX:+UseParallelGC",
+                "-Xmx1g",
                 "-cp",
-                findLibraries(home) + "/*",
+                getClassPath(),
                 "io.raftgraph.cli.Main"));
-    Collections.addAll(command, arguments);
+    command.addAll(arguments);
     ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
     builder.environment().compute("RAFTGRAPH_TOKEN", (_, _) -> credentials.token());
     builder
@@ -86,8 +91,7 @@ public record NodeProgram(
       String output = new String(process.getInputStream().readAllBytes(), UTF_8);
       if (process.onExit().join().exitValue() != 0) {
         throw new CommandException(
-            "'raftgraph %s' of %s failed: %s"
-                .formatted(String.join(" ", arguments), home, output.strip()));
+            "'raftgraph %s' failed: %s".formatted(String.join(" ", arguments), output.strip()));
       }
       return output;
     } catch (IOException e) {
