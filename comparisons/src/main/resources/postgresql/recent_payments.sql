@@ -1,1 +1,1 @@
-SELECT * FROM paid WHERE source = $1 ORDER BY timestamp_ms DESC, target, key LIMIT 20
+SELECT * FROM paid WHERE source = $4 ORDER BY timestamp_ms DESC, target, key LIMIT 20

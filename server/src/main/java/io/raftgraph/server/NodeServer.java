@@ -83,6 +83,7 @@ public final class NodeServer {
         new ServerLoops(
             settings.get(ServerSettings.EVENT_LOOPS),
             new Pacer(settings.get(ServerSettings.CYCLE_INTERVAL)));
+    loops.registerMetrics(registry);
     platform = new ServerPlatform(loops, directories, registry);
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> platform.halt(failure));
     starter = new EngineStarter(config, loops.size(), platform);
@@ -97,7 +98,7 @@ public final class NodeServer {
                 .mapToObj(
                     index ->
                         new RequestDispatcher(
-                            loops.get(index), settings, nodeEndpoints, requestMetrics))
+                            loops.get(index), settings, nodeEndpoints, requestMetrics, registry))
                 .toList(),
             new Authenticator(
                 settings.get(ServerSettings.ROOT_TOKEN_HASH),

@@ -199,7 +199,7 @@ public final class SaturationBenchmark implements AutoCloseable {
       case TraverseRequest traversal -> client.traverseAsync(traversal);
       case FindPathsRequest search -> client.findPathsAsync(search);
       case GetRequest get -> client.getAsync(get);
-      case SubgraphRequest subgraph -> client.subgraphAsync(subgraph);
+      case SubgraphRequest subgraph -> client.getSubgraphAsync(subgraph);
       default -> client.multiReadAsync((MultiReadRequest) request);
     };
   }

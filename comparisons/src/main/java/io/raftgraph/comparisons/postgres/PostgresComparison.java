@@ -65,6 +65,11 @@ public final class PostgresComparison implements Callable<Integer> {
       description = "PostgreSQL's write connections per core in the first search.")
   int writeConnectionsPerCore = 16;
 
+  @Option(
+      names = "--separate-reads",
+      description = "Both sides get each query of a check as a request of its own.")
+  boolean separatesReads;
+
   @Option(names = "--no-tuning", description = "Ends after PostgreSQL's first search.")
   boolean skipsTuning;
 
@@ -88,7 +93,12 @@ public final class PostgresComparison implements Callable<Integer> {
         new PostgresCluster(programs, cpuPlan, workload.getDataSet(), settings)) {
       PostgresSearch search =
           new PostgresSearch(
-              cluster, workload, options, readConnectionsPerCore, writeConnectionsPerCore);
+              cluster,
+              workload,
+              options,
+              new CheckStatements(variant, separatesReads),
+              readConnectionsPerCore,
+              writeConnectionsPerCore);
       cpuPlan.pinGenerator();
       int rate = search.findMaxRate(initialRate);
       return skipsTuning || rate == 0 ? rate : Math.max(rate, search.findTunedMaxRate(rate));
@@ -116,7 +126,7 @@ public final class PostgresComparison implements Callable<Integer> {
             variant,
             schema,
             EnumSet.allOf(PaymentPart.class),
-            false,
+            separatesReads,
             Partition.WHOLE,
             2 * options.threadCount - 1,
             VertexStore.Watchable.CONSUMER_SET_COUNT,

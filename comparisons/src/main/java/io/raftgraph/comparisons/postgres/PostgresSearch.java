@@ -35,6 +35,7 @@ final class PostgresSearch {
       PostgresCluster cluster,
       Workload workload,
       ComparisonOptions options,
+      CheckStatements statements,
       int readConnectionsPerCore,
       int writeConnectionsPerCore)
       throws InterruptedException {
@@ -49,6 +50,7 @@ final class PostgresSearch {
                     new PostgresTarget(
                         cluster,
                         workload.getDataSet().getKeys(),
+                        statements,
                         readConnectionsPerCore * coresPerThread,
                         Math.max(writeConnectionsPerCore, CONNECTIONS_PER_CORE.getLast())
                             * coresPerThread))

@@ -1,7 +1,6 @@
 package io.raftgraph.comparisons.postgres;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
 import io.raftgraph.bench.check.AnswerDigest;
 import io.raftgraph.bench.check.Digests;
@@ -20,15 +19,14 @@ import io.vertx.core.internal.ContextInternal;
 import io.vertx.sqlclient.Row;
 import io.vertx.sqlclient.RowSet;
 import io.vertx.sqlclient.Tuple;
-import java.util.EnumMap;
-import java.util.Locale;
-import java.util.Map;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.stream.IntStream;
 
-/** Sends each write and each query as one prepared statement. Reads never queue behind a commit. */
+/** Sends writes and risk checks as prepared statements. Reads never queue behind a commit. */
 final class PostgresTarget implements PaymentTarget {
-  private final Map<RiskQuery, String> querySql = new EnumMap<>(RiskQuery.class);
+  private final CheckStatements statements;
   private final AnswerDigest digest = new AnswerDigest();
   private final Keys keys;
   private final Context context;
@@ -36,19 +34,16 @@ final class PostgresTarget implements PaymentTarget {
   private final PostgresConnections writeConnections;
 
   PostgresTarget(
-      PostgresCluster cluster, Keys keys, int readConnectionCount, int writeConnectionCount) {
+      PostgresCluster cluster,
+      Keys keys,
+      CheckStatements statements,
+      int readConnectionCount,
+      int writeConnectionCount) {
     this.keys = keys;
     context = cluster.createContext();
     readConnections = new PostgresConnections(cluster, context, readConnectionCount);
     writeConnections = new PostgresConnections(cluster, context, writeConnectionCount);
-    for (RiskQuery query : RiskQuery.values()) {
-      querySql.put(
-          query,
-          PostgresCluster.readResource(
-              (returnsRisks(query) ? "risky_accounts" : query.name().toLowerCase(Locale.ROOT))
-                  + ".sql",
-              keys.getVariant()));
-    }
+    this.statements = statements;
   }
 
   @Override
@@ -93,28 +88,27 @@ final class PostgresTarget implements PaymentTarget {
 
   @Override
   public void sendCheck(RiskCheck check, Callback callback) {
-    for (int queryIndex = 0; queryIndex < RiskCheck.QUERY_COUNT; queryIndex++) {
-      sendQuery(check, queryIndex, callback);
-    }
-  }
-
-  private void sendQuery(RiskCheck check, int queryIndex, Callback callback) {
-    RiskQuery query = check.getQuery(queryIndex);
     Tuple parameters =
-        switch (query) {
-          case RECENT_PAYMENTS -> Tuple.of(toVertexParameter(VertexLabel.CARD, check.card()));
-          case TRANSFER_TOTALS ->
-              Tuple.of(
-                  toVertexParameter(VertexLabel.ACCOUNT, check.account()),
-                  check.windowStartMs(),
-                  check.windowEndMs());
-          default -> Tuple.of(toVertexParameter(VertexLabel.ACCOUNT, check.account()));
-        };
-    readConnections.sendStatement(
-        requireNonNull(querySql.get(query)),
-        parameters,
-        rows -> callback.onAnswer(queryIndex, computeDigest(query, rows), 0),
-        callback::onQueryFailure);
+        Tuple.of(
+            toVertexParameter(VertexLabel.ACCOUNT, check.account()),
+            check.windowStartMs(),
+            check.windowEndMs(),
+            toVertexParameter(VertexLabel.CARD, check.card()));
+    List<String> sql = statements.getStatements(check);
+    int queriesPerStatement = RiskCheck.QUERY_COUNT / sql.size();
+    for (int statement = 0; statement < sql.size(); statement++) {
+      int firstIndex = statement * queriesPerStatement;
+      readConnections.sendStatement(
+          sql.get(statement),
+          parameters,
+          rows -> {
+            for (int index = firstIndex; index < firstIndex + queriesPerStatement; index++) {
+              callback.onAnswer(index, computeDigest(check.getQuery(index), index, rows), 0);
+            }
+          },
+          error ->
+              IntStream.range(0, queriesPerStatement).forEach(_ -> callback.onQueryFailure(error)));
+    }
   }
 
   void setWriteConnectionCount(int count) {
@@ -130,22 +124,25 @@ final class PostgresTarget implements PaymentTarget {
   }
 
   /** Leaves out {@link AnswerDigest#setTruncated}: the statements do not compute that flag. */
-  private AnswerDigest computeDigest(RiskQuery query, RowSet<Row> rows) {
+  private AnswerDigest computeDigest(RiskQuery query, int queryIndex, RowSet<Row> rows) {
     digest.clear();
     for (Row row : rows) {
+      if (row.getInteger(CheckStatements.QUERY_INDEX_COLUMN) != queryIndex) {
+        continue;
+      }
       if (returnsRisks(query)) {
         digest.addAccount(
-            keys.findVertexIndex(VertexLabel.ACCOUNT, parseKey(row, 0)), row.getLong(1));
+            keys.findVertexIndex(VertexLabel.ACCOUNT, parseKey(row, 1)), row.getLong(4));
         continue;
       }
       switch (query) {
         case RECENT_PAYMENTS -> digest.addListElement(hashPayment(EdgeLabel.PAID, row));
         case TRANSFER_TOTALS -> {
           digest.addListElement(row.getLong(0));
-          digest.addListElement(row.getLong(1));
+          digest.addListElement(row.getLong(4));
         }
         case SHARED_DEVICES, TWO_HOP_TRANSFERS ->
-            digest.addVertex(Digests.hashVertex(VertexLabel.ACCOUNT, parseKey(row, 0)));
+            digest.addVertex(Digests.hashVertex(VertexLabel.ACCOUNT, parseKey(row, 1)));
         case TRANSFER_CYCLE -> digest.addCycleEdge(hashPayment(EdgeLabel.TRANSFER, row));
       }
     }

@@ -1,7 +1,5 @@
 package io.raftgraph.engine.metadata;
 
-import io.micrometer.core.instrument.Counter;
-import io.micrometer.core.instrument.FunctionCounter;
 import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.engine.runtime.Caller;
 import io.raftgraph.engine.runtime.EngineLoop;
@@ -194,18 +192,6 @@ public final class StatusService {
   }
 
   private NodeStatus describeNode() {
-    Map<String, Double> counters = new TreeMap<>();
-    loop.getMeterRegistry()
-        .forEachMeter(
-            meter -> {
-              switch (meter) {
-                case Counter counter ->
-                    counters.merge(meter.getId().getName(), counter.count(), Double::sum);
-                case FunctionCounter counter ->
-                    counters.merge(meter.getId().getName(), counter.count(), Double::sum);
-                default -> {}
-              }
-            });
     NodeStatus.Builder status = NodeStatus.newBuilder();
     Optional.ofNullable(loop.getNode().getIndexNodes().getOwnStatus())
         .ifPresent(status::setTraversalIndex);
@@ -214,7 +200,7 @@ public final class StatusService {
         .setFeatureLevel(topology.getFeatureLevel())
         .setMaxFeatureLevel(loop.getNode().getConfig().featureRange().max())
         .setClockErrorMs(clock.getWallClockErrorMs())
-        .putAllCounters(counters)
+        .putAllCounters(StatusCounters.readCounters(loop.getMeterRegistry()))
         .addAllColdPeers(selectNodes(loop.getNode().getPeerHealth()::isTooCold))
         .addAllRelayedPeers(selectNodes(this::isRelayed))
         .addAllProblems(loop.getNode().listProblems())

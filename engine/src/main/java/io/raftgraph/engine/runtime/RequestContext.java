@@ -28,6 +28,15 @@ public interface RequestContext {
     return false;
   }
 
+  /** For metrics: the request is in {@code stage} from now on. */
+  default void beginStage(RequestStage stage) {}
+
+  /**
+   * For metrics: {@code durationNs} of the current stage were spent in {@code stage} on another
+   * node.
+   */
+  default void attributeTime(RequestStage stage, long durationNs) {}
+
   /** Completes the request with an encoded response, which is copied. */
   void respond(byte[] encodedResponse, int offset, int length);
 

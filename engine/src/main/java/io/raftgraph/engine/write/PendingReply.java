@@ -14,6 +14,7 @@ import io.raftgraph.graph.state.MutationSummary;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.BitSet;
+import java.util.concurrent.TimeUnit;
 
 /**
  * A leader's reply to one part of a request, sent once the outcome is saved, its deletions have
@@ -37,6 +38,7 @@ final class PendingReply implements Waiter {
   private final Deletions deletions;
   private Slice results;
   private Stage stage = Stage.COMMIT;
+  private long mirrorsStartNs;
 
   PendingReply(
       Replica leader,
@@ -90,6 +92,7 @@ final class PendingReply implements Waiter {
 
   private void awaitMirrors() {
     stage = Stage.MIRRORS;
+    mirrorsStartNs = leader.getLoop().getNowNs();
     sender.awaitSaved(summary.targetShards(), deadlineNs, this);
   }
 
@@ -105,6 +108,10 @@ final class PendingReply implements Waiter {
   private void sendReply(BitSet peerShards) {
     WireWriter reply = caller.reply().writeBoolean(false);
     reply.writeBoolean(outcome.identity().submissionId() != identity.submissionId());
+    reply.writeVarint(
+        stage == Stage.MIRRORS
+            ? TimeUnit.NANOSECONDS.toMicros(leader.getLoop().getNowNs() - mirrorsStartNs)
+            : 0);
     reply.writeVarint(1L + peerShards.cardinality());
     reply
         .writeVarint(leader.getShard())

@@ -6,6 +6,7 @@ import io.raftgraph.engine.query.request.FilterValidator;
 import io.raftgraph.engine.retention.ClusterCapacity;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.RequestContext;
+import io.raftgraph.engine.runtime.RequestStage;
 import io.raftgraph.graph.mutation.FieldChecks;
 import io.raftgraph.graph.mutation.MutationValidator;
 import io.raftgraph.graph.mutation.MutationView;
@@ -93,6 +94,7 @@ final class WriteCoordinator {
     if (request.isIdUnique || request.requestId.isEmpty()) {
       operation.callShards(false);
     } else {
+      context.beginStage(RequestStage.CLAIM);
       claims.claimRequestId(operation, identity);
     }
   }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.RequestContext;
+import io.raftgraph.engine.runtime.RequestStage;
 import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.graph.mutation.ResultReader;
 import io.raftgraph.graph.outcome.RequestIdentity;
@@ -88,6 +89,7 @@ final class WriteOperation {
    * may be the retry of a request that was applied while its id could not be claimed.
    */
   void callShards(boolean isIdReused) {
+    context.beginStage(RequestStage.COMMIT);
     this.isIdReused = isIdReused;
     bookmark.begin(coordinator.getLoop().getTopology().getBookmarkHistoryId());
     for (ShardPart part : parts) {
@@ -137,6 +139,7 @@ final class WriteOperation {
     // Shards order concurrent copies of a request differently. One shard decides, so that exactly
     // one copy is not a duplicate.
     isDuplicate |= reply.readBoolean() && part.getShard() == parts.getFirst().getShard();
+    context.attributeTime(RequestStage.IN_HALF, TimeUnit.MICROSECONDS.toNanos(reply.readVarint()));
     for (int count = reply.readVarint32(); count > 0; count--) {
       bookmark.addIndex(reply.readVarint32(), reply.readVarint());
     }

@@ -4,6 +4,7 @@ import com.google.protobuf.MessageLite;
 import io.raftgraph.engine.admission.ScheduledRequest;
 import io.raftgraph.engine.runtime.Endpoints;
 import io.raftgraph.engine.runtime.RequestContext;
+import io.raftgraph.engine.runtime.RequestStage;
 import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.v1.AccessRole;
 import io.raftgraph.protocol.v1.ErrorCode;
@@ -34,6 +35,10 @@ public abstract class ApiCall extends ScheduledRequest
   byte @Nullable [] queuedRequest;
 
   FieldSelection selection = FieldSelection.ALL;
+
+  /** Null unless the call is in the sample of {@link StageMetrics}. */
+  @Nullable StageTimer stageTimer;
+
   private boolean isCompleted;
 
   protected ApiCall(RequestDispatcher dispatcher, ApiMethod method, Principal principal) {
@@ -78,6 +83,20 @@ public abstract class ApiCall extends ScheduledRequest
   @Override
   public final MessageLite decodeRequest(byte[] bytes, int offset, int length) {
     return dispatcher.decodeRequest(method, bytes, offset, length);
+  }
+
+  @Override
+  public final void beginStage(RequestStage stage) {
+    if (stageTimer != null) {
+      stageTimer.beginStage(stage, System.nanoTime());
+    }
+  }
+
+  @Override
+  public final void attributeTime(RequestStage stage, long durationNs) {
+    if (stageTimer != null) {
+      stageTimer.attributeTime(stage, durationNs);
+    }
   }
 
   @Override

@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
+import io.micrometer.core.instrument.MeterRegistry;
 import io.raftgraph.engine.admission.RequestPriority;
 import io.raftgraph.engine.admission.RequestScheduler;
 import io.raftgraph.engine.runtime.Endpoints;
 import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.RequestStage;
 import io.raftgraph.engine.runtime.Settings;
 import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.Limits;
@@ -51,6 +53,7 @@ public final class RequestDispatcher {
   private final Endpoints nodeEndpoints;
   private final AdmissionControl admission;
   private final RequestMetrics.Recorder recorder;
+  private final StageMetrics stages;
   private final Pacer pacer;
   private final WireReader reader = new WireReader();
 
@@ -67,7 +70,12 @@ public final class RequestDispatcher {
    * @param nodeEndpoints the thread-safe handlers of {@code NodeService}, which need no engine
    */
   public RequestDispatcher(
-      ServerLoop loop, Settings settings, Endpoints nodeEndpoints, RequestMetrics metrics) {
+      ServerLoop loop,
+      Settings settings,
+      Endpoints nodeEndpoints,
+      RequestMetrics metrics,
+      MeterRegistry registry) {
+    this.stages = new StageMetrics(registry);
     this.loop = loop;
     this.pacer = loop.getPacer();
     this.nodeEndpoints = nodeEndpoints;
@@ -144,6 +152,7 @@ public final class RequestDispatcher {
 
   private void scheduleRequest(ApiCall call, byte[] bytes, int offset, int length) {
     if (isScheduled(call) && loop.hasEngine()) {
+      call.stageTimer = stages.sampleRequest(nowNs);
       EngineLoop engineLoop = activateEngineLoop();
       if (scheduler == null) {
         scheduler = loop.getEngine().getRequestScheduler(engineLoop);
@@ -164,6 +173,7 @@ public final class RequestDispatcher {
   }
 
   private void handleRequest(ApiCall call, byte[] bytes, int offset, int length) {
+    call.beginStage(RequestStage.PLANNING);
     try {
       if (call.method.hasResponseFields()) {
         call.selection = parseSelection(call.method, bytes, offset, length);
@@ -234,6 +244,10 @@ public final class RequestDispatcher {
     }
     if (error != null) {
       recorder.recordError(call.method, error.getCode());
+    } else if (call.stageTimer != null) {
+      stages.recordStages(
+          call.method.role() == AccessRole.ROLE_WRITE,
+          call.stageTimer.finishStages(System.nanoTime()));
     }
   }
 

@@ -52,6 +52,8 @@ public final class ServerLoop extends FastThreadLocalThread {
   private boolean hasSpareTime;
 
   private long cycleCount;
+  private final AtomicLong sendNs = new AtomicLong();
+  private volatile int kernelThreadId;
   private volatile boolean wakeRequested;
   private @Nullable Engine attachedEngine;
   private @Nullable EngineLoop engineLoop;
@@ -99,6 +101,16 @@ public final class ServerLoop extends FastThreadLocalThread {
   /** Returns whether the current cycle is paced. */
   public boolean isBusy() {
     return isBusy;
+  }
+
+  /** Returns the time spent writing to sockets. Thread-safe. */
+  long getSendNs() {
+    return sendNs.getAcquire();
+  }
+
+  /** Returns 0 before the thread has started, and without a proc file system. Thread-safe. */
+  int getKernelThreadId() {
+    return kernelThreadId;
   }
 
   public long getCycleCount() {
@@ -177,6 +189,7 @@ public final class ServerLoop extends FastThreadLocalThread {
 
   @Override
   public void run() {
+    kernelThreadId = ThreadStat.readOwnThreadId();
     ThreadScheduling.bindToOneOf(index, loopCount);
     ThreadScheduling.setTimeSlice(TIME_SLICE_US);
     long delayNs = 0;
@@ -224,14 +237,14 @@ public final class ServerLoop extends FastThreadLocalThread {
     while (!addedOutputs.isEmpty()) {
       outputs.add(addedOutputs.remove());
     }
-    long nowNs = outputs.isEmpty() ? 0 : System.nanoTime();
+    long nowNs = System.nanoTime();
     for (int count = outputs.size(); count > 0; count--) {
       Output output = outputs.remove();
       if (!output.tryWrite(nowNs, isBusy)) {
         outputs.add(output);
       }
     }
-    flushClients();
+    flushClients(nowNs);
   }
 
   /** Uses the spare time of the cycle, and returns what remains of {@code delayNs}. */
@@ -244,7 +257,7 @@ public final class ServerLoop extends FastThreadLocalThread {
       delayNs = 1;
     }
     if (!isBusy) {
-      flushClients();
+      flushClients(System.nanoTime());
     }
     while (!afterNextCycleTasks.isEmpty()) {
       afterCycleTasks.add(afterNextCycleTasks.remove());
@@ -259,7 +272,8 @@ public final class ServerLoop extends FastThreadLocalThread {
         : Math.min(delayNs, 1);
   }
 
-  private void flushClients() {
+  /** Counts the time since {@code sendStartNs} as spent on sending. */
+  private void flushClients(long sendStartNs) {
     while (!afterCycleTasks.isEmpty()) {
       afterCycleTasks.remove().run();
     }
@@ -267,5 +281,6 @@ public final class ServerLoop extends FastThreadLocalThread {
     if (ioLoop.runNonBlockingTasks(0) > 0) {
       wakeRequested = true;
     }
+    sendNs.setRelease(sendNs.getPlain() + System.nanoTime() - sendStartNs);
   }
 }

@@ -1,5 +1,6 @@
 package io.raftgraph.server.loop;
 
+import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoHandlerFactory;
@@ -18,14 +19,20 @@ public final class ServerLoops implements AutoCloseable {
 
   private final Thread policyMonitor;
   private final LoadMonitor load;
+  private final LoopTimes times;
 
   /** Starts {@code count} threads. */
   public ServerLoops(int count, Pacer pacer) {
     loops =
         IntStream.range(0, count).mapToObj(index -> new ServerLoop(index, count, pacer)).toList();
     load = new LoadMonitor(loops, pacer);
+    times = new LoopTimes(loops);
     loops.forEach(Thread::start);
     policyMonitor = IdlePolicyMonitor.start(pacer);
+  }
+
+  public void registerMetrics(MeterRegistry registry) {
+    times.start(registry);
   }
 
   public LoadMonitor getLoad() {
@@ -56,6 +63,7 @@ public final class ServerLoops implements AutoCloseable {
   @Override
   public void close() {
     policyMonitor.interrupt();
+    times.stop();
     for (ServerLoop loop : loops) {
       loop.getIoLoop().shutdownGracefully(0, CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
     }

@@ -7,8 +7,10 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Fields of a thread's {@code stat} file in Linux's proc file system. */
-record ThreadStat(String name, boolean isRunnable, long cpuTicks, int nice, int policy) {
+/** Fields of Linux's {@code /proc/self/task/ID/stat}. */
+record ThreadStat(String name, char state, long cpuTicks, int nice, int policy) {
+  static final char RUNNABLE = 'R';
+  static final char UNINTERRUPTIBLE = 'D';
   static final int SCHED_OTHER = 0;
   static final int SCHED_IDLE = 5;
 
@@ -31,12 +33,32 @@ record ThreadStat(String name, boolean isRunnable, long cpuTicks, int nice, int 
     }
   }
 
+  /** Returns 0 if the system has no proc file system. */
+  static int readOwnThreadId() {
+    try {
+      return Integer.parseInt(
+          Files.readSymbolicLink(Path.of("/proc/thread-self")).toFile().getName());
+    } catch (IOException _) {
+      return 0;
+    }
+  }
+
+  /** Returns how long the thread has waited for a CPU, or 0 if the kernel does not say. */
+  static long readRunQueueNs(int threadId) {
+    try {
+      return Long.parseLong(
+          Files.readString(THREAD_DIRECTORY.resolve(threadId + "/schedstat")).split(" ")[1]);
+    } catch (IOException _) {
+      return 0;
+    }
+  }
+
   static ThreadStat parse(String line) {
     // The thread's name may contain spaces and parentheses.
     String[] fields = line.substring(line.lastIndexOf(')') + 2).split(" ", -1);
     return new ThreadStat(
         line.substring(line.indexOf('(') + 1, line.lastIndexOf(')')),
-        fields[0].equals("R"),
+        fields[0].charAt(0),
         Long.parseLong(fields[11]) + Long.parseLong(fields[12]),
         Integer.parseInt(fields[16]),
         Integer.parseInt(fields[38]));
@@ -47,8 +69,8 @@ record ThreadStat(String name, boolean isRunnable, long cpuTicks, int nice, int 
    * has starved before.
    */
   boolean isStarvingSince(ThreadStat previous) {
-    return isRunnable
-        && previous.isRunnable
+    return state == RUNNABLE
+        && previous.state == RUNNABLE
         && (policy != SCHED_IDLE || cpuTicks - previous.cpuTicks < STARVATION_TICKS);
   }
 }

@@ -11,23 +11,22 @@ class ThreadStatTest {
         "71 (C2 (x) y) R 1 2 3 0 -1 64 9 0 0 0 120 7 0 0 30 10 41 0 5 6 7 8 9 10 11 0 0 0 0 0 0 0 0 0 -1 3 0 5 0 0 0";
 
     assertThat(ThreadStat.parse(line))
-        .isEqualTo(new ThreadStat("C2 (x) y", true, 127, 10, ThreadStat.SCHED_IDLE));
+        .isEqualTo(new ThreadStat("C2 (x) y", 'R', 127, 10, ThreadStat.SCHED_IDLE));
   }
 
   @Test
   void threadStarvesOnlyIfItStaysRunnableWithoutCpuTime() {
-    ThreadStat runnable = new ThreadStat("bulk-0", true, 100, 10, ThreadStat.SCHED_IDLE);
-    ThreadStat sleeping = new ThreadStat("bulk-0", false, 100, 10, ThreadStat.SCHED_IDLE);
+    ThreadStat runnable = new ThreadStat("bulk-0", 'R', 100, 10, ThreadStat.SCHED_IDLE);
+    ThreadStat sleeping = new ThreadStat("bulk-0", 'S', 100, 10, ThreadStat.SCHED_IDLE);
 
     assertThat(runnable.isStarvingSince(runnable)).isTrue();
     assertThat(runnable.isStarvingSince(sleeping)).isFalse();
     assertThat(sleeping.isStarvingSince(runnable)).isFalse();
     assertThat(
-            new ThreadStat("bulk-0", true, 103, 10, ThreadStat.SCHED_IDLE)
-                .isStarvingSince(runnable))
+            new ThreadStat("bulk-0", 'R', 103, 10, ThreadStat.SCHED_IDLE).isStarvingSince(runnable))
         .isFalse();
     assertThat(
-            new ThreadStat("bulk-0", true, 103, 10, ThreadStat.SCHED_OTHER)
+            new ThreadStat("bulk-0", 'R', 103, 10, ThreadStat.SCHED_OTHER)
                 .isStarvingSince(runnable))
         .isTrue();
   }

@@ -37,6 +37,8 @@ class BenchmarkCommandsIT {
     assertThat(report.at("/answers/correct_count").asInt()).isPositive();
     assertThat(report.at("/latency/write/count").asInt()).isEqualTo(500);
     assertThat(report.at("/rack_failure/nodes")).hasSize(1);
+    assertThat(report.at("/time_breakdown/0/loop_percent/0/compute").asDouble()).isPositive();
+    assertThat(report.findValues("commit")).isNotEmpty();
     assertThat(report.get("cost")).allMatch(value -> value.asDouble() > 0);
   }
 
@@ -68,6 +70,30 @@ class BenchmarkCommandsIT {
     assertThat(report.get("violation_count").asInt()).isZero();
     assertThat(report.at("/overload/latency/write/count").asInt()).isEqualTo(150);
     assertThat(report.at("/setup/schema").asText()).contains("traversal_index");
+  }
+
+  @Test
+  void consumersReceiveAnImportBesideThePayments() throws IOException {
+    JsonNode report =
+        new ObjectMapper()
+            .readTree(
+                runCommand(
+                    "bench payments --rate 50 --warm-up 0s --duration 3s --scenario import"
+                        + TINY_OPTIONS,
+                    0));
+
+    assertThat(report.get("violation_count").asInt()).isZero();
+    assertThat(report.at("/disturbance/live_p99_ratio").asDouble()).isPositive();
+  }
+
+  @Test
+  void otherShapesGetTheSameAnswersWithAnIndex() throws IOException {
+    JsonNode report =
+        new ObjectMapper()
+            .readTree(runCommand("bench shapes --concurrency 2 --duration 1ms" + TINY_OPTIONS, 0));
+
+    assertThat(report.get("violation_count").asInt()).isZero();
+    assertThat(report.findValues("index_percent")).anyMatch(percent -> percent.asDouble() > 0);
   }
 
   @Test

@@ -9,6 +9,7 @@ import io.raftgraph.engine.query.limit.SliceScheduler;
 import io.raftgraph.engine.query.request.ReadOptions;
 import io.raftgraph.engine.query.routing.ReplicaSelector;
 import io.raftgraph.engine.runtime.RequestContext;
+import io.raftgraph.engine.runtime.RequestStage;
 import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.engine.wire.MessageType;
@@ -101,6 +102,7 @@ public final class QueryExecution {
       RequestContext context,
       long arrivalNs,
       Consumer<QueryExecution> plan) {
+    context.beginStage(RequestStage.SHARDS);
     long timeoutNs = resources.getTimeoutNs(options);
     new QueryExecution(
             resources,

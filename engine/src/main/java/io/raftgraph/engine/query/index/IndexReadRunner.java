@@ -14,6 +14,7 @@ import io.raftgraph.engine.query.index.plan.IndexPlan;
 import io.raftgraph.engine.query.index.plan.IndexPrefix;
 import io.raftgraph.engine.query.request.ReadOptions;
 import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.RequestStage;
 import io.raftgraph.engine.shard.Waiter;
 import io.raftgraph.graph.schema.IndexLayout;
 import io.raftgraph.index.IndexReader;
@@ -152,6 +153,7 @@ final class IndexReadRunner {
   /** Answers {@code read}, makes it wait, or leaves it to the shards. */
   private void runRead(IndexSession current, IndexRead coverage, PlannedRead read) {
     ReadOptions options = read.options();
+    read.context().beginStage(RequestStage.INDEX);
     current.beginRead(
         maxCost,
         resources.getMaxEdgeCount(options),
@@ -196,6 +198,7 @@ final class IndexReadRunner {
     switch (exception) {
       case LaggingShardException lagging -> {
         counters.countRetry();
+        read.context().beginStage(RequestStage.LAGGING_SHARD);
         // As for a replica's barrier, most of the timeout remains for another attempt.
         long waitEndNs =
             read.arrivalNs() + ReadBarrier.getTimeoutNs(resources.getTimeoutNs(read.options()));

@@ -9,6 +9,7 @@ import io.raftgraph.engine.query.request.ReadOptions;
 import io.raftgraph.engine.runtime.Endpoints;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.IndexNodes;
+import io.raftgraph.engine.runtime.RequestStage;
 import io.raftgraph.graph.schema.IndexLayout;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.index.TraversalIndex;
@@ -76,6 +77,7 @@ public final class ReadDispatcher {
   }
 
   private void startCoveredRead(PlannedRead read) {
+    read.context().beginStage(RequestStage.QUORUM_ROUND);
     ReadOptions options = read.options();
     Bookmark bookmark = options.decodeBookmark(loop.getTopology());
     if (options.consistency() == Consistency.FOLLOWER) {

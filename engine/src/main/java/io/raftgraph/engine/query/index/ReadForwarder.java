@@ -6,6 +6,7 @@ import io.micrometer.core.instrument.Counter;
 import io.raftgraph.engine.runtime.Caller;
 import io.raftgraph.engine.runtime.Endpoints;
 import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.RequestStage;
 import io.raftgraph.engine.runtime.Setting;
 import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.runtime.Topology;
@@ -130,6 +131,7 @@ public final class ReadForwarder {
       return false;
     }
     forwardCounter.increment();
+    read.context().beginStage(RequestStage.FORWARD);
     long timeoutNs =
         TIMEOUT_NS + ROUND_TRIP_COUNT * loop.getNode().getPeerHealth().getLatencyNs(node);
     loop.getCalls()
