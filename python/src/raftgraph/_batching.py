@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import math
 import time
 from collections import deque
 from dataclasses import dataclass, field
@@ -20,6 +21,7 @@ _TARGET_MESSAGE_BYTES = 256 << 10
 _CALL_OVERHEAD_BYTES = 16
 # An attempt of this age is stalled. Also the time that an answer may take after its deadline.
 _STALL_THRESHOLD_MS = 200
+_OVERDUE_READ_S = 0.015
 _SILENCE_TIMEOUT_MS = 1000
 _MAX_SILENCE_TIMEOUT_MS = 8000
 _MIN_UPLOAD_BYTES_PER_MS = 50
@@ -62,10 +64,18 @@ class BatchStream(NodeStream):
         # Attempts wait for the first response, so that a failure to connect is not ambiguous.
         self._is_established = False
         self._routing_version = router.table.routing_version
+        # The start of the first read after the last response.
+        self._first_unanswered_time = math.inf
 
     def submit_attempt(self, attempt: Attempt) -> None:
         self._unsent.append(attempt)
+        if attempt.kind != "write":
+            self._first_unanswered_time = min(self._first_unanswered_time, attempt.start_time)
         self._has_output.set()
+
+    def is_stalled(self) -> bool:
+        """Returns whether the node has answered nothing since a read that is overdue was sent."""
+        return time.monotonic() - self._first_unanswered_time > _OVERDUE_READ_S
 
     def _take_request(self) -> Any:
         if not (self._is_established and self._unsent):
@@ -78,13 +88,18 @@ class BatchStream(NodeStream):
             if not attempt.outcome.done():
                 call = batch.calls.add(id=next(self._call_ids), **{attempt.kind: attempt.request})
                 remaining_ms = max(1, int(1000 * (attempt.deadline - now)))
-                getattr(call, attempt.kind).timeout_ms = remaining_ms
+                for read in call.multi_read.reads if attempt.kind == "multi_read" else [call]:
+                    getattr(read, read.WhichOneof("request")).timeout_ms = remaining_ms
                 self._sent[call.id] = attempt
                 byte_count += attempt.byte_count + _CALL_OVERHEAD_BYTES
         return batch
 
     def _handle_response(self, response: Any) -> None:
         self._router.record_cluster_time(response.cluster_time_ms)
+        self._router.index.record_report(self.address, response.index_ready)
+        self._first_unanswered_time = math.inf
+        if response.index_declared:
+            self._router.poll_table()
         if response.routing_version != self._routing_version:
             self._routing_version = response.routing_version
             self._router.request_refresh(self.address)

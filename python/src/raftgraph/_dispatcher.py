@@ -11,7 +11,7 @@ from typing import Any
 from raftgraph import _schema
 from raftgraph._batching import Attempt, BatchStream
 from raftgraph._channels import Channels, ClientOptions, TransportError
-from raftgraph._decoding import decode_message
+from raftgraph._decoding import decode_error, decode_message
 from raftgraph._errors import IncompleteWriteError, RaftGraphError
 from raftgraph._hedging import Hedger
 from raftgraph._retries import RetryQueue, RetryState
@@ -26,6 +26,9 @@ _BATCH_KINDS = {
 }
 _MAX_REQUEST_BYTES = (4 << 20) + (256 << 10)
 _MAX_READ_COUNT = 256
+_MAX_WHOLE_BYTES = 16 << 10
+# Ends the error of a read that would take its multi_read above the response limit.
+_TOO_LARGE_SUFFIX = "narrow this read, or send it alone"
 _RECONNECT_INTERVAL_S = 0.1
 # Retries end before the server's default deduplication window of 5 minutes does.
 _MAX_RETRY_PERIOD_S = 240
@@ -89,7 +92,7 @@ class Dispatcher:
         if kind == "write":
             return await self._send_write(request, start_time)
         if kind == "multi_read":
-            return await self._send_reads(request.reads)
+            return await self._send_reads(request)
         return await self._send_batched(kind, request, start_time)
 
     async def close(self) -> None:
@@ -141,24 +144,75 @@ class Dispatcher:
             request.first_attempt_time_ms = request.first_attempt_time_ms or 1
             raise _create_incomplete_error(error, request) from None
 
-    async def _send_reads(self, reads: Sequence[Any]) -> Any:
-        """Routes and retries each read by itself. Those for one node still share a message."""
+    async def _send_reads(self, request: Any) -> Any:
+        """Sends `request` whole to an index node, or else each read to its shard.
+
+        A read that fails is retried by itself.
+        """
+        reads = request.reads
+        start_time = time.monotonic()
         if not 1 <= len(reads) <= _MAX_READ_COUNT:
             message = f"reads must have 1 to {_MAX_READ_COUNT} values, but has {len(reads)}"
             raise RaftGraphError("LIMIT_EXCEEDED" if reads else "INVALID_ARGUMENT", message)
-        return _MultiReadResponse(results=await asyncio.gather(*map(self._send_read, reads)))
+        node, outcome = await self._send_whole(request, start_time)
+        if outcome is None or isinstance(outcome, RaftGraphError):
+            calls = [self._send_read(read, start_time, node, outcome) for read in reads]
+            return _MultiReadResponse(results=await asyncio.gather(*calls))
+        retries_by_index = {
+            index: self._send_read(reads[index], start_time, node, decode_error(result.error))
+            for index, result in enumerate(outcome.results)
+            if result.HasField("error")
+        }
+        if retries_by_index:
+            retried = _MultiReadResponse(results=await asyncio.gather(*retries_by_index.values()))
+            for index, result in zip(retries_by_index, retried.results, strict=True):
+                outcome.results[index].CopyFrom(result)
+        return outcome
 
-    async def _send_read(self, read: Any) -> dict[str, Any]:
+    async def _send_whole(self, request: Any, start_time: float) -> tuple[int, Any]:
+        """Returns the node and the outcome of one attempt, or no outcome if none is suitable."""
+        if not self.router.index.covers("multi_read", request):
+            return 0, None
+        reads = [getattr(read, read.WhichOneof("request")) for read in request.reads]
+        byte_count = request.ByteSize()
+        if byte_count > _MAX_WHOLE_BYTES or len({read.timeout_ms for read in reads}) > 1:
+            return 0, None
+        node, stream = self._select_index_stream(0)
+        if stream is None:
+            return 0, None
+        deadline = start_time + (reads[0].timeout_ms / 1000 or self.timeout_s)
+        shard = self.router.get_shard(reads[0])
+        known_leaders = (0, node, self.router.get_leader(shard))
+        attempt = Attempt("multi_read", request, byte_count, deadline, shard, known_leaders)
+        stream.submit_attempt(attempt)
+        outcome = await self._wait_for_outcome(attempt, node)
+        if not isinstance(outcome, RaftGraphError):
+            self._retry_queue.record_success(None)
+        return node, outcome
+
+    async def _send_read(
+        self, read: Any, start_time: float, failed_node: int, failure: RaftGraphError | None
+    ) -> dict[str, Any]:
+        """`failure` is the read's outcome within its whole `multi_read`."""
         try:
             if not (kind := read.WhichOneof("request")):
                 names = ", ".join(read.DESCRIPTOR.fields_by_name)
                 raise RaftGraphError("INVALID_ARGUMENT", f"a read must have one of {names}")
-            return {kind: await self._send_batched(kind, getattr(read, kind), time.monotonic())}
+            if failure and failure.message.endswith(_TOO_LARGE_SUFFIX):
+                failure = None
+            first_attempt = (failed_node, failure) if failure else None
+            request = getattr(read, kind)
+            return {kind: await self._send_batched(kind, request, start_time, False, first_attempt)}
         except RaftGraphError as error:
             return {"error": {"code": error.code, "message": error.message}}
 
     async def _send_batched(
-        self, kind: str, request: Any, start_time: float, is_resent: bool = False
+        self,
+        kind: str,
+        request: Any,
+        start_time: float,
+        is_resent: bool = False,
+        failed_attempt: tuple[int, RaftGraphError] | None = None,
     ) -> Any:
         byte_count = request.ByteSize()
         if byte_count > _MAX_REQUEST_BYTES:
@@ -175,8 +229,10 @@ class Dispatcher:
         while True:
             if is_new_write:
                 request.first_attempt_time_ms = self.router.get_cluster_time_ms()
-            node, stream = self._select_stream(shard, avoided_node)
-            if stream is None:
+            node, stream = self._select_stream(kind, request, shard, avoided_node)
+            if failed_attempt:
+                (node, outcome), failed_attempt = failed_attempt, None
+            elif stream is None:
                 message = "no node of the cluster is reachable"
                 if self.router.search_error:
                     message += f": {self.router.search_error.message}"
@@ -209,9 +265,12 @@ class Dispatcher:
         )
 
     def _start_hedge(self, attempt: Attempt, slow_node: int) -> Attempt | None:
-        node, stream = (
-            (0, None) if self._is_closed else self._select_stream(attempt.shard, slow_node)
-        )
+        if self._is_closed:
+            return None
+        node, stream = self._select_stream(attempt.kind, attempt.request, attempt.shard, slow_node)
+        if node == slow_node:
+            # It is the only index node, so the hedge goes to the shard.
+            node, stream = self._select_stream("", None, attempt.shard, slow_node)
         if stream is None or node == slow_node:
             return None
         hedge = replace(attempt, start_time=time.monotonic(), outcome=asyncio.Future())
@@ -228,12 +287,19 @@ class Dispatcher:
         may_retry = await self._retry_queue.wait_for_retry(retries, backoff_s, deadline)
         return may_retry and not self._is_closed
 
-    def _select_stream(self, shard: int, avoided_node: int) -> tuple[int, BatchStream | None]:
-        """Prefers the leader, then the other replicas, then any node, which forwards the request.
+    def _select_stream(
+        self, kind: str, request: Any, shard: int, avoided_node: int
+    ) -> tuple[int, BatchStream | None]:
+        """Prefers an index node that covers `request`, then the leader, then the other replicas,
+        then any node, which forwards the request.
 
         `avoided_node` comes last. Leadership leaves a slow node, and the requests follow it.
         """
         router = self.router
+        if router.index.covers(kind, request):
+            node, stream = self._select_index_stream(avoided_node)
+            if stream:
+                return node, stream
         nodes = [router.get_leader(shard), *router.get_replicas(shard), *router.addresses_by_node]
         if avoided_node:
             nodes.sort(key=lambda node: node == avoided_node)
@@ -242,6 +308,18 @@ class Dispatcher:
             if address and not (stream := self._get_stream(address)).has_failed:
                 return node, stream
         return 0, None
+
+    def _select_index_stream(self, avoided_node: int) -> tuple[int, BatchStream | None]:
+        """A stalled index node is still preferred to the shards, which could not carry its load."""
+        nodes_by_address = {item: node for node, item in self.router.addresses_by_node.items()}
+
+        def get_rank(address: str) -> int | None:
+            if address not in nodes_by_address or (stream := self._get_stream(address)).has_failed:
+                return None
+            return 2 * (nodes_by_address[address] == avoided_node) + stream.is_stalled()
+
+        address = self.router.index.select_address(get_rank)
+        return (nodes_by_address[address], self._get_stream(address)) if address else (0, None)
 
     def _get_stream(self, address: str) -> BatchStream:
         """Returns a stream that is open or has failed. A failed one reconnects periodically."""

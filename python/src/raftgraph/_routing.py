@@ -13,6 +13,7 @@ import xxhash
 from raftgraph import _schema
 from raftgraph._channels import Channels, TransportError
 from raftgraph._errors import RaftGraphError
+from raftgraph._index import IndexRouter
 from raftgraph._tasks import TaskSet
 
 GET_ROUTING = "ClusterService/GetRouting"
@@ -23,6 +24,7 @@ _HEDGE_DELAY_S = 0.1
 _ISOLATED_FALLBACK_DELAY_S = 1.0
 _MIN_REFRESH_INTERVAL_S = 0.05
 _PERIODIC_REFRESH_INTERVAL_S = 3.0
+_POLL_INTERVAL_S = 1.0
 # A table of this age is replaced even by a lower version, because versions restart with a cluster.
 _VERSION_VALIDITY_S = 2.0
 
@@ -35,12 +37,14 @@ class Router:
             raise ValueError(f"addresses must be one or more HOST:PORT, but is {addresses!r}")
         self.table: Any = None
         self.addresses_by_node: dict[int, str] = {}
+        self.index = IndexRouter()
         # Why the last search failed, unless a node has sent its table since.
         self.search_error: RaftGraphError | None = None
         self.seed_addresses = list(addresses)
         self._channels = channels
         self._timeout_s = timeout_s
         self._update_time = 0.0
+        self._next_poll_time = 0.0
         # The last reported cluster_time_ms minus the monotonic time of its receipt.
         self._cluster_time_offset_ms: float | None = None
         # A failed refresh needs no handling: the failure of the next attempt starts another.
@@ -63,6 +67,12 @@ class Router:
     def request_refresh(self, first_address: str | None = None) -> None:
         if self._refresh is None or self._refresh.done():
             self._refresh = self._tasks.start_task(self._refresh_table(first_address))
+
+    def poll_table(self) -> None:
+        """Refreshes the table once a second, because index nodes change without a new version."""
+        if (now := time.monotonic()) >= self._next_poll_time:
+            self._next_poll_time = now + _POLL_INTERVAL_S
+            self.request_refresh()
 
     async def refresh_periodically(self) -> None:
         """Streams carry no routing version, and every known node may be replaced in time."""
@@ -171,6 +181,7 @@ class Router:
             self.addresses_by_node = {
                 node.id: node.grpc_address for node in table.cluster_map.nodes
             }
+            self.index.record_table(table)
         self.record_cluster_time(table.cluster_time_ms)
         return address, table.isolated
 
