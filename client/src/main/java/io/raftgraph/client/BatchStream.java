@@ -31,8 +31,7 @@ final class BatchStream extends ClientCall.Listener<byte[]> {
     void onError(long callId, ErrorDetail error);
 
     /** Follows the results of each message. */
-    void onBatchEnd(
-        long clusterTimeMs, long routingVersion, boolean isIndexDeclared, boolean isIndexReady);
+    void onBatchEnd(NodeReport report);
 
     void onWritable();
 
@@ -124,6 +123,7 @@ final class BatchStream extends ClientCall.Listener<byte[]> {
     long routingVersion = 0;
     boolean isIndexDeclared = false;
     boolean isIndexReady = false;
+    boolean isBusy = false;
     WireReader reader = new WireReader(batch);
     while (reader.hasRemaining()) {
       int tag = reader.readVarint32();
@@ -134,10 +134,12 @@ final class BatchStream extends ClientCall.Listener<byte[]> {
         case BatchResponse.INDEX_DECLARED_FIELD_NUMBER ->
             isIndexDeclared = reader.readVarint() != 0;
         case BatchResponse.INDEX_READY_FIELD_NUMBER -> isIndexReady = reader.readVarint() != 0;
+        case BatchResponse.BUSY_FIELD_NUMBER -> isBusy = reader.readVarint() != 0;
         default -> reader.skipField(tag);
       }
     }
-    listener.onBatchEnd(clusterTimeMs, routingVersion, isIndexDeclared, isIndexReady);
+    listener.onBatchEnd(
+        new NodeReport(clusterTimeMs, routingVersion, isIndexDeclared, isIndexReady, isBusy));
   }
 
   @Override

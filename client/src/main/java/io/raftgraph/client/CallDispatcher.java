@@ -56,6 +56,7 @@ final class CallDispatcher {
   private final CallbackQueue callbacks;
   private final CallRouter router;
   private final long maxInFlightBytes;
+  private final boolean usesWriteGateways;
   private final AtomicLong inFlightBytes = new AtomicLong();
   private final Queue<PendingCall> readyCalls = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean dispatchScheduled = new AtomicBoolean();
@@ -75,17 +76,17 @@ final class CallDispatcher {
       ChannelPool channels,
       TopologyTracker tracker,
       CallbackQueue callbacks,
-      long maxInFlightBytes,
-      @Nullable String rack) {
+      ClientBuilder options) {
     this.loop = loop;
     this.tracker = tracker;
     this.callbacks = callbacks;
-    this.maxInFlightBytes = maxInFlightBytes;
+    maxInFlightBytes = options.maxInFlightBytes;
+    usesWriteGateways = options.usesWriteGateways;
     readRetries = createRetryQueue();
     writeRetries = createRetryQueue();
     router =
         new CallRouter(
-            rack,
+            options.rack,
             node ->
                 new NodeConnection(
                     node,
@@ -268,6 +269,7 @@ final class CallDispatcher {
     int shard = ShardRouting.getShard(call.vertexHash, topology.getShardCount());
     NodeConnection indexNode = router.index.selectConnection(call, nowMs);
     call.usesIndex = indexNode != null;
+    call.sharesPacket = call.usesIndex && call.attemptNode == 0;
     if (indexNode != null) {
       startIndexAttempt(call, indexNode, topology.getLeader(shard), nowMs);
     } else if (call.isGroup()) {
@@ -327,17 +329,32 @@ final class CallDispatcher {
     if (probed != null && (probed.hasLostLeaderships || hedgePolicy.tryAcquireHedges(1))) {
       sendCopy(call.createProbe(), probed, call.attemptLeader);
     }
-    NodeConnection nextLeader =
-        isBusy && !call.isRead() && call.attemptNode == 0
-            ? router.selectWarmUpConnection(topology, shard, nowMs)
+    NodeConnection forwarder =
+        !call.isRead() && call.attemptNode == 0
+            ? selectForwarder(call, topology, shard, nowMs)
             : null;
-    if (nextLeader != null) {
-      connection = nextLeader;
+    if (forwarder != null) {
+      connection = forwarder;
       // If this attempt stalls, the actual leader counts as new and gets the next one.
       call.attemptLeader = 0;
     }
     call.attemptNode = connection.nodeId;
     connection.enqueueCall(call);
+  }
+
+  /**
+   * Returns the node that gets the first attempt of {@code write} instead of its leader, or null.
+   */
+  private @Nullable NodeConnection selectForwarder(
+      PendingCall write, Topology topology, int shard, long nowMs) {
+    NodeConnection nextLeader =
+        isBusy() ? router.selectWarmUpConnection(topology, shard, nowMs) : null;
+    if (nextLeader != null || !usesWriteGateways) {
+      return nextLeader;
+    }
+    NodeConnection gateway = router.gateways.selectConnection(write, nowMs);
+    write.sharesPacket = gateway != null;
+    return gateway;
   }
 
   private void sendCopy(PendingCall copy, NodeConnection connection, int leader) {

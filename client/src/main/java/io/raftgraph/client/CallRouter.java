@@ -26,6 +26,7 @@ final class CallRouter {
   private static final int WARMING_UP_FACTOR = 256;
 
   final IndexRouter index;
+  final WriteGateways gateways = new WriteGateways();
 
   private final @Nullable String rack;
 
@@ -64,6 +65,7 @@ final class CallRouter {
       }
     }
     markLostLeaderships(topology);
+    gateways.updateTopology(topology, connections.values());
     index.updateTopology(topology, connections, MonotonicClock.getTimeMs());
     for (NodeConnection connection : obsolete.values()) {
       connection.failConnection(

@@ -24,6 +24,7 @@ public final class ClientBuilder {
   @Nullable String token;
   @Nullable String rack;
   boolean isBulk;
+  boolean usesWriteGateways;
   @Nullable ClientThreads threads;
   Executor callbackExecutor = ForkJoinPool.commonPool();
   Duration timeout = Duration.ofSeconds(10);
@@ -81,6 +82,17 @@ public final class ClientBuilder {
    */
   public ClientBuilder setBulk(boolean isBulk) {
     this.isBulk = isBulk;
+    return this;
+  }
+
+  /**
+   * Sends consecutive small writes through one node, which forwards them, instead of to their
+   * leaders. A client with 500 or more writes a second then needs fewer packets and less CPU. It is
+   * off by default, because each write takes another hop and the nodes save no CPU on a fast
+   * network. Turn it on if packets limit the clients or the network. See journal/compact-checks.md.
+   */
+  public ClientBuilder setWriteGateways(boolean usesWriteGateways) {
+    this.usesWriteGateways = usesWriteGateways;
     return this;
   }
 

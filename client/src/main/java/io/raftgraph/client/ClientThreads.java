@@ -1,6 +1,7 @@
 package io.raftgraph.client;
 
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
+import io.grpc.netty.shaded.io.netty.channel.Channel;
 import io.grpc.netty.shaded.io.netty.channel.EventLoop;
 import io.grpc.netty.shaded.io.netty.channel.EventLoopGroup;
 import io.grpc.netty.shaded.io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -10,6 +11,7 @@ import io.grpc.netty.shaded.io.netty.channel.epoll.EpollSocketChannel;
 import io.grpc.netty.shaded.io.netty.channel.nio.NioIoHandler;
 import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioSocketChannel;
 import io.grpc.netty.shaded.io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -35,7 +37,13 @@ public final class ClientThreads implements AutoCloseable {
     return builder
         .eventLoopGroup(loop)
         .executor(loop)
-        .channelType(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class);
+        .channelFactory(ClientThreads::createSocketChannel, InetSocketAddress.class);
+  }
+
+  private static Channel createSocketChannel() {
+    Channel channel = Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
+    channel.pipeline().addFirst(new EmptyFlushFilter.Installer());
+    return channel;
   }
 
   /** Stops the threads. Close their clients first. */

@@ -31,6 +31,7 @@ final class NodeConnection implements BatchStream.Listener {
 
   private static final int MIN_BATCHING_CALL_COUNT = 48;
   private static final int MESSAGES_IN_FLIGHT = 4;
+  private static final int MAX_SHARING_CALL_COUNT = 8;
 
   /** Bounds the cost of a search for slow reads. A longer queue means overload. */
   private static final int MAX_SEARCHED_CALL_COUNT = 1024;
@@ -81,6 +82,12 @@ final class NodeConnection implements BatchStream.Listener {
 
   /** Linking a lambda at the first failover would discard the compiled response path. */
   private final BiConsumer<Void, Throwable> onTopologyFetched = this::endTopologyFetch;
+
+  private boolean isNodeBusy;
+  private boolean isSilent;
+
+  /** Whether every unsent call has {@link PendingCall#sharesPacket}. */
+  private boolean isSharingPacket;
 
   private boolean flushScheduled;
   private long lastFlushNs = System.nanoTime();
@@ -135,7 +142,13 @@ final class NodeConnection implements BatchStream.Listener {
     return unsentCalls.size() + sentCalls.size();
   }
 
+  /** Returns whether calls have waited for a while in which the node has sent nothing. */
+  boolean isSilent() {
+    return isSilent;
+  }
+
   void enqueueCall(PendingCall call) {
+    isSharingPacket = call.sharesPacket && (isSharingPacket || unsentCalls.isEmpty());
     unsentCalls.add(call);
   }
 
@@ -193,7 +206,7 @@ final class NodeConnection implements BatchStream.Listener {
   }
 
   private long getOldestReadAgeNs(long nowNs) {
-    if (getUnansweredCount() == 0) {
+    if (unsentCalls.isEmpty() && !sentCalls.hasRead()) {
       return 0;
     }
     int callCount = 0;
@@ -251,12 +264,14 @@ final class NodeConnection implements BatchStream.Listener {
   }
 
   @Override
-  public void onBatchEnd(
-      long clusterTimeMs, long reportedVersion, boolean isIndexDeclared, boolean isIndexReady) {
+  public void onBatchEnd(NodeReport report) {
+    long reportedVersion = report.routingVersion();
+    isNodeBusy = report.isBusy();
+    isSilent = false;
     receiveTimeMs = MonotonicClock.getTimeMs();
-    tracker.recordClusterTime(clusterTimeMs, receiveTimeMs);
-    indexReadiness.recordReport(isIndexReady, receiveTimeMs);
-    if (isIndexDeclared) {
+    tracker.recordClusterTime(report.clusterTimeMs(), receiveTimeMs);
+    indexReadiness.recordReport(report.isIndexReady(), receiveTimeMs);
+    if (report.isIndexDeclared()) {
       tracker.pollTopology(receiveTimeMs);
     }
     if (reportedVersion != routingVersion && !fetchingTopology) {
@@ -274,6 +289,8 @@ final class NodeConnection implements BatchStream.Listener {
         indexReadiness.beginWarmUp(receiveTimeMs);
       }
       failed = false;
+      flush();
+    } else if (isSharingPacket && sentCalls.isEmpty()) {
       flush();
     }
   }
@@ -293,15 +310,17 @@ final class NodeConnection implements BatchStream.Listener {
 
   /**
    * A message costs the node as much as several calls, so a few calls behind many unanswered ones
-   * wait for more.
+   * wait for more. On a busy node, the calls of a rotation wait behind any unanswered one.
    */
   private boolean postponeFlush() {
     long delayNs = lastFlushNs + MAX_FLUSH_INTERVAL_NS - System.nanoTime();
-    if (delayNs <= 0
-        || sentCalls.size()
-            < Math.max(
+    int minSentCount =
+        isSharingPacket && isNodeBusy && unsentCalls.size() < MAX_SHARING_CALL_COUNT
+            ? 1
+            : Math.max(
                 dispatcher.isBusy() ? 0 : MIN_BATCHING_CALL_COUNT,
-                MESSAGES_IN_FLIGHT * unsentCalls.size())) {
+                MESSAGES_IN_FLIGHT * unsentCalls.size());
+    if (delayNs <= 0 || sentCalls.size() < minSentCount) {
       return false;
     }
     if (!flushScheduled) {
@@ -327,6 +346,7 @@ final class NodeConnection implements BatchStream.Listener {
         !calls.isEmpty()
             && nowMs - Math.max(receiveTimeMs, calls.iterator().next().attemptTimeMs)
                 >= SILENCE_THRESHOLD_MS;
+    isSilent |= silent;
     for (Iterator<PendingCall> iterator = calls.iterator(); iterator.hasNext(); ) {
       PendingCall call = iterator.next();
       if (nowMs - call.attemptTimeMs >= STALL_THRESHOLD_MS) {

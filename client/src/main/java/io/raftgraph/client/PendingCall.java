@@ -61,6 +61,11 @@ final class PendingCall {
   /** Whether the latest attempt went to an index node that is expected to cover it. */
   boolean usesIndex;
 
+  /**
+   * Whether a {@link NodeRotation} chose the node, so that the next calls probably go there too.
+   */
+  boolean sharesPacket;
+
   /** Whether a follower answers as fast as the leader. */
   boolean isFollowerRead;
 

@@ -93,9 +93,7 @@ public final class RaftGraphClient implements AutoCloseable {
             options.acceptsCompactResults,
             options.isBulk);
     tracker = new TopologyTracker(loop, channels, options.addresses, timeoutMs);
-    dispatcher =
-        new CallDispatcher(
-            loop, channels, tracker, callbacks, options.maxInFlightBytes, options.rack);
+    dispatcher = new CallDispatcher(loop, channels, tracker, callbacks, options);
   }
 
   /** Connects with default options to {@code addresses}: {@code HOST:PORT[,...]} of any nodes. */

@@ -27,6 +27,7 @@ final class SentCalls extends AbstractCollection<PendingCall> {
 
   private long nextCallId = 1;
   private int callCount;
+  private int readCount;
 
   /** Adds {@code call} and returns its id, which is positive and never reused. */
   long addCall(PendingCall call) {
@@ -34,6 +35,7 @@ final class SentCalls extends AbstractCollection<PendingCall> {
     block.calls[(int) (nextCallId % BLOCK_SIZE)] = call;
     block.callCount++;
     callCount++;
+    readCount += call.isRead() ? 1 : 0;
     return nextCallId++;
   }
 
@@ -44,11 +46,16 @@ final class SentCalls extends AbstractCollection<PendingCall> {
     if (block != null && call != null) {
       block.calls[(int) (callId % BLOCK_SIZE)] = null;
       callCount--;
+      readCount -= call.isRead() ? 1 : 0;
       if (--block.callCount == 0 && callId / BLOCK_SIZE != nextCallId / BLOCK_SIZE) {
         blocks.remove(callId / BLOCK_SIZE);
       }
     }
     return call;
+  }
+
+  boolean hasRead() {
+    return readCount > 0;
   }
 
   @Override

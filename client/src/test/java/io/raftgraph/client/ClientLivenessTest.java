@@ -134,8 +134,7 @@ class ClientLivenessTest {
     public void onError(long callId, ErrorDetail error) {}
 
     @Override
-    public void onBatchEnd(
-        long clusterTimeMs, long routingVersion, boolean isIndexDeclared, boolean isIndexReady) {}
+    public void onBatchEnd(NodeReport report) {}
 
     @Override
     public void onWritable() {}

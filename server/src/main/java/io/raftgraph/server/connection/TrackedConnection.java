@@ -6,6 +6,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPipeline;
 import io.netty.channel.ChannelPromise;
 import java.net.SocketAddress;
 import java.time.Duration;
@@ -59,6 +60,10 @@ public final class TrackedConnection extends ChannelInboundHandlerAdapter {
   public void markAuthenticated() {
     limiter.removeUnauthenticated(this);
     channel.pipeline().remove(this);
+  }
+
+  public ChannelPipeline getPipeline() {
+    return channel.pipeline();
   }
 
   @Override

@@ -273,6 +273,9 @@ final class BatchListener extends ServerCall.Listener<byte[]> {
         loop.getEngine().getClock().getSynchronizedTimeMs());
     response.writeVarintField(
         BatchResponse.ROUTING_VERSION_FIELD_NUMBER, engineLoop.getTopology().getRoutingVersion());
+    if (loop.isBusy()) {
+      response.writeVarintField(BatchResponse.BUSY_FIELD_NUMBER, 1);
+    }
     IndexNodes indexNodes = engineLoop.getNode().getIndexNodes();
     if (indexNodes.getDeclaration() != null) {
       response.writeVarintField(

@@ -50,6 +50,7 @@ public final class GrpcConnection {
                 requireNonNull(attributes.get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR)));
         SendBudget totalBudget = nodeBudget.createSubtotal();
         if (connection != null) {
+          EmptyFlushFilter.install(connection.getPipeline());
           connection.scheduleCloseCheck(
               stallTimeout,
               writtenBytes ->
