@@ -33,6 +33,7 @@ import io.raftgraph.engine.runtime.Platform;
 import io.raftgraph.engine.runtime.Setting;
 import io.raftgraph.engine.schema.Schemas;
 import io.raftgraph.engine.shard.NodeReplicas;
+import io.raftgraph.engine.shard.ReplicaViews;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.shard.ShardSettings;
 import io.raftgraph.engine.stream.StreamSettings;
@@ -214,6 +215,10 @@ public final class Engine implements AutoCloseable {
 
   public StreamService getStreamService(EngineLoop loop) {
     return streamsByLoop.get(loop.getIndex());
+  }
+
+  public ReplicaViews getReplicaViews() {
+    return replicas.getViews();
   }
 
   public IndexReads getIndexReads(EngineLoop loop) {

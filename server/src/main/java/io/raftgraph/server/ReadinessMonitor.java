@@ -11,8 +11,8 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
- * Tracks whether every replica of the node has caught up with a leader, and the node accepts
- * tokens. Thread-safe.
+ * Tracks whether every replica of the node has caught up with a leader, its traversal index has
+ * been built, and the node accepts tokens. Thread-safe.
  */
 final class ReadinessMonitor {
   private static final long CHECK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -57,10 +57,12 @@ final class ReadinessMonitor {
   }
 
   private static boolean isCaughtUp(EngineLoop loop, Replicas replicas) {
-    return matchesAllReplicas(
-        loop,
-        replicas,
-        replica -> replica.isCurrent() && (replica.isLeader() || replica.getLagMs() <= MAX_LAG_MS));
+    return !loop.getNode().getIndexNodes().isOwnIndexStarting()
+        && matchesAllReplicas(
+            loop,
+            replicas,
+            replica ->
+                replica.isCurrent() && (replica.isLeader() || replica.getLagMs() <= MAX_LAG_MS));
   }
 
   /**

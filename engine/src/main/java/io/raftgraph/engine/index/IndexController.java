@@ -50,16 +50,27 @@ final class IndexController {
   private IndexLayout layout = IndexLayout.EMPTY;
   private @Nullable LiveIndex live;
   private long buildTimeNs;
-  private volatile TraversalIndexStatus status = TraversalIndexStatus.getDefaultInstance();
+  private volatile TraversalIndexStatus status;
 
-  /** {@code onIndexReplaced} passes one reference to each loop. */
+  /**
+   * @param isDeclared whether the stored schema has an index, so that {@link #replaceLayout}
+   *     follows
+   * @param onIndexReplaced passes one reference to each loop
+   */
   IndexController(
-      Node node, Consumer<@Nullable LiveIndex> onIndexReplaced, LongConsumer onProgress) {
+      Node node,
+      boolean isDeclared,
+      Consumer<@Nullable LiveIndex> onIndexReplaced,
+      LongConsumer onProgress) {
     this.node = node;
     this.loop = node.getControlLoop();
     this.onIndexReplaced = onIndexReplaced;
     this.onProgress = onProgress;
     memoryLimitBytes = loop.getSettings().get(IndexSettings.MEMORY_SIZE);
+    status =
+        TraversalIndexStatus.newBuilder()
+            .setState(isDeclared ? State.BUILDING : State.UNDECLARED)
+            .build();
     counters = FeedCounters.register(loop.getMeterRegistry());
     registerGauge("ready", current -> current.getState() == State.READY ? 1 : 0);
     registerGauge("building", current -> current.getState() == State.BUILDING ? 1 : 0);

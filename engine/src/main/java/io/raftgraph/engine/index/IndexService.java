@@ -91,7 +91,10 @@ public final class IndexService {
                   node.getIndexNodes().recordAnnouncement(senderNode, body.readBoolean()));
     }
     controller =
-        isIndexNode ? new IndexController(node, this::replaceIndex, this::notifyReads) : null;
+        isIndexNode
+            ? new IndexController(
+                node, !declaredLayout.get().isEmpty(), this::replaceIndex, this::notifyReads)
+            : null;
     IndexStates.install(controlLoop, this::getState);
     controlLoop.execute(this::tick);
     controlLoop.scheduleRepeating(TICK_INTERVAL_NS, this::tick);

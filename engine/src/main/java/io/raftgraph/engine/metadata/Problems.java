@@ -150,6 +150,7 @@ final class Problems {
   private static List<Problem> findRackProblems(Topology topology) {
     Map<String, Set<Integer>> nodesByRack =
         topology.getClusterMap().getNodesList().stream()
+            .filter(node -> !node.getExcludesReplicas())
             .collect(
                 Collectors.groupingBy(
                     NodeInfo::getRack,

@@ -23,6 +23,7 @@ public final class IndexNodes {
   private final Map<Integer, Long> readyTimesNs = new ConcurrentSkipListMap<>();
 
   private volatile @Nullable TraversalIndexStatus ownStatus;
+  private volatile boolean hasEndedFirstBuild;
   private volatile @Nullable TraversalIndexSchema declaration;
 
   IndexNodes(PeerHealth health, Platform platform) {
@@ -53,13 +54,22 @@ public final class IndexNodes {
     return status != null && status.getState() == TraversalIndexStatus.State.READY;
   }
 
+  /** Returns whether this node has been building its index ever since it started. */
+  public boolean isOwnIndexStarting() {
+    return ownStatus != null && !hasEndedFirstBuild;
+  }
+
   /** Returns null unless this is an index node. */
   public @Nullable TraversalIndexStatus getOwnStatus() {
     return ownStatus;
   }
 
+  /** Called by one loop. */
   public void setOwnStatus(TraversalIndexStatus status) {
     ownStatus = status;
+    if (status.getState() != TraversalIndexStatus.State.BUILDING) {
+      hasEndedFirstBuild = true;
+    }
   }
 
   /** Returns null if the newest schema that this node knows declares no index. */

@@ -244,14 +244,10 @@ public enum MessageType {
 
   // Traversal index: 210-229
 
-  /** See {@code FeedProbe}. */
-  INDEX_PROBE(210, 1, UNPINNED, Flag.UNPROBED),
-  /** See {@code FeedReport}. */
-  INDEX_REPORT(211, 1, UNPINNED, Flag.UNPROBED),
-  /** See {@code LogRequest}. */
-  READ_INDEX_LOG(212, 1, UNPINNED, UNPINNED, Flag.BULK),
-  /** See {@code SnapshotRequest}. */
-  READ_INDEX_SNAPSHOT(213, 1, UNPINNED, UNPINNED, Flag.BULK),
+  INDEX_PROBE(210, 1, encodedBy("FeedProbe"), Flag.UNPROBED),
+  INDEX_REPORT(211, 1, encodedBy("FeedReport"), Flag.UNPROBED),
+  READ_INDEX_LOG(212, 1, encodedBy("LogRequest"), encodedBy("PageCodec"), Flag.BULK),
+  READ_INDEX_SNAPSHOT(213, 1, encodedBy("SnapshotRequest"), encodedBy("PageCodec"), Flag.BULK),
   INDEX_STATE(214, 1, fields("isReady:boolean"), Flag.UNPROBED),
   /** The reply is a {@code TraversalIndexStatus.State}. */
   GET_INDEX_STATE(215, 1, fields("layoutFingerprint:long"), fields("stateNumber:varint")),

@@ -1,15 +1,22 @@
 package io.raftgraph.testing.simulation;
 
 import static io.raftgraph.testing.simulation.IndexedCluster.INDEX_NODE;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raftgraph.client.Mutations;
+import io.raftgraph.engine.Engine;
 import io.raftgraph.engine.index.IndexRead;
+import io.raftgraph.engine.shard.LogReport;
+import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.protocol.Bookmark;
+import io.raftgraph.protocol.v1.Schema;
 import io.raftgraph.protocol.v1.TraversalIndexStatus;
 import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.protocol.v1.WriteResponse;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -44,6 +51,27 @@ class IndexConsistencyTest {
       indexed.putVertex(VERTEX, count);
       assertThat(indexed.readCount(VERTEX)).isEqualTo(count);
     }
+  }
+
+  /** Other loops can read an entry before the call that applies it returns. */
+  @Test
+  void leaderReportsAnEntryBeforeItAppliesIt() {
+    int leaderId = cluster.findLeader(SHARD).orElseThrow();
+    Engine engine = requireNonNull(cluster.cluster.getMachine(leaderId).process).getEngine();
+    Replica leader = cluster.getReplica(leaderId, SHARD);
+    List<Long> unreportedCounts = new ArrayList<>();
+    leader
+        .getState()
+        .addSystemValueListener(
+            (index, _, _) -> {
+              LogReport report = new LogReport();
+              engine.getReplicaViews().sampleReport(report, SHARD);
+              unreportedCounts.add(index - report.getIndex());
+            });
+
+    indexed.applySchema(Schema.getDefaultInstance());
+
+    assertThat(unreportedCounts).containsOnly(0L);
   }
 
   @Test

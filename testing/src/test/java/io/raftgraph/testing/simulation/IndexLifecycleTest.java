@@ -1,12 +1,18 @@
 package io.raftgraph.testing.simulation;
 
 import static io.raftgraph.testing.simulation.IndexedCluster.INDEX_NODE;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.raftgraph.client.Mutations;
 import io.raftgraph.engine.metadata.Placement;
+import io.raftgraph.engine.runtime.IndexNodes;
+import io.raftgraph.protocol.v1.ApplySchemaRequest;
+import io.raftgraph.protocol.v1.ApplySchemaResponse;
 import io.raftgraph.protocol.v1.ClusterMap;
+import io.raftgraph.protocol.v1.GetRequest;
+import io.raftgraph.protocol.v1.GetResponse;
 import io.raftgraph.protocol.v1.MembershipChange;
 import io.raftgraph.protocol.v1.Mutation;
 import io.raftgraph.protocol.v1.RoutingRequest;
@@ -49,7 +55,11 @@ class IndexLifecycleTest {
     try (IndexedCluster indexed = startWithCheckpoints(Map.of())) {
       indexed.cluster.crashNode(INDEX_NODE, Duration.ofSeconds(5));
       indexed.putVertex(VERTEX, 2);
+      indexed.cluster.runUntil(() -> indexed.indexMachine.process != null);
+      IndexNodes indexNodes = indexed.getLoop().getNode().getIndexNodes();
+      assertThat(indexNodes.isOwnIndexStarting()).isTrue();
       indexed.awaitReady();
+      assertThat(indexNodes.isOwnIndexStarting()).isFalse();
 
       assertThat(indexed.readCount(VERTEX)).isEqualTo(2);
       assertThat(indexed.getCount("checkpoint.loads")).isEqualTo(BlockingCluster.SHARD_COUNT);
@@ -145,6 +155,31 @@ class IndexLifecycleTest {
       assertThat(status.getProblemsList())
           .anyMatch(problem -> problem.getDescription().contains("needs more than 1KiB"));
       assertThat(getRouting(indexed).getReadyIndexNodesList()).isEmpty();
+    }
+  }
+
+  @Test
+  void indexStaysReadyWhileAShardHasNoReachableReplica() {
+    try (BlockingCluster cluster =
+        new BlockingCluster(1, 3, 1, Map.of("node.traversal_index", "true"))) {
+      var _ =
+          cluster.call(
+              ApplySchemaRequest.newBuilder().setSchema(IndexedCluster.SCHEMA).build(),
+              ApplySchemaResponse.parser());
+      IndexNodes indexNodes = cluster.getReplica(1, 0).getLoop().getNode().getIndexNodes();
+      cluster.pauseNode(3, Duration.ofMinutes(1));
+      for (int step = 0; step < 200; step++) {
+        cluster.runFor(Duration.ofMillis(100));
+        assertThat(indexNodes.isOwnIndexReady()).isTrue();
+      }
+
+      GetResponse response =
+          cluster.call(
+              1,
+              GetRequest.newBuilder().setVertex(VERTEX).addProperties("count").build(),
+              GetResponse.parser());
+      assertThat(response.getAnsweredByIndex()).isTrue();
+      assertThat(requireNonNull(indexNodes.getOwnStatus()).getReadyShardCount()).isEqualTo(4);
     }
   }
 

@@ -4,6 +4,7 @@ import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Internal;
 import io.raftgraph.engine.clock.ClockSamples;
+import io.raftgraph.engine.index.feed.IndexSamples;
 import io.raftgraph.engine.lifecycle.LifecycleSamples;
 import io.raftgraph.engine.rebuild.RebuildSamples;
 import io.raftgraph.engine.recovery.RecoverySamples;
@@ -63,6 +64,7 @@ final class FormatDescription {
     FetchSamples.addTo(samples);
     GraphSamples.addTo(samples);
     GroupSamples.addTo(samples);
+    IndexSamples.addTo(samples);
     LifecycleSamples.addTo(samples);
     PeerSamples.addTo(samples);
     PinSamples.addTo(samples);

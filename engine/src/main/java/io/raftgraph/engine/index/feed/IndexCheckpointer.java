@@ -111,7 +111,9 @@ public final class IndexCheckpointer {
       return false;
     }
     try {
-      file.write(index, queue);
+      if (file.write(queue::runDiskTransfer, queue::throttleThread)) {
+        index.getCounters().checkpointWrites().increment();
+      }
       return true;
     } catch (IOException | UncheckedIOException e) {
       // The former file may hold erased data.

@@ -63,7 +63,7 @@ public final class LiveIndex {
     for (int shard = 0; shard < index.getShardCount(); shard++) {
       ShardPart part = new ShardPart(shard, index, votersVersion::incrementAndGet);
       parts.add(part);
-      files.add(new PartFile(platform.getFileSystem(), shard, historyId));
+      files.add(new PartFile(platform.getFileSystem(), index, shard, historyId, this::isFed));
       suppliers.add(new PartSupplier(node.getShardLoop(shard), this, part, files.getLast()));
     }
     node.getLoops().forEach(loop -> probers.add(new Prober(loop, this, rounds)));

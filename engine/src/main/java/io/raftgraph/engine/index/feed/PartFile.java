@@ -2,11 +2,11 @@ package io.raftgraph.engine.index.feed;
 
 import static java.util.Objects.requireNonNull;
 
-import io.raftgraph.engine.background.BackgroundQueue;
 import io.raftgraph.engine.index.coverage.PartCoverage;
 import io.raftgraph.engine.index.message.PartPosition;
 import io.raftgraph.index.LoadStatus;
 import io.raftgraph.index.PartWriter;
+import io.raftgraph.index.TraversalIndex;
 import io.raftgraph.index.checkpoint.CheckpointLoader;
 import io.raftgraph.index.checkpoint.PartCheckpoint;
 import io.raftgraph.protocol.wire.WireReader;
@@ -17,6 +17,8 @@ import io.raftgraph.storage.file.FileSystem;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +34,8 @@ final class PartFile {
   private static final long NO_INDEX = -1;
 
   private final FileSystem fileSystem;
+  private final TraversalIndex index;
+  private final BooleanSupplier isFed;
   private final int shard;
   private final long historyId;
   private final String path;
@@ -40,7 +44,15 @@ final class PartFile {
   /** The applied index in the file, if that holds the present part. */
   private volatile long appliedIndex = NO_INDEX;
 
-  PartFile(FileSystem fileSystem, int shard, long historyId) {
+  /** Loads and writes end early once {@code isFed} is false. */
+  PartFile(
+      FileSystem fileSystem,
+      TraversalIndex index,
+      int shard,
+      long historyId,
+      BooleanSupplier isFed) {
+    this.index = index;
+    this.isFed = isFed;
     this.fileSystem = fileSystem;
     this.shard = shard;
     this.historyId = historyId;
@@ -62,19 +74,19 @@ final class PartFile {
   }
 
   /** Returns the position of the loaded part, or null if the file is unusable. Blocks. */
-  @Nullable PartPosition load(LiveIndex live, PartWriter writer, int minEpoch) {
+  @Nullable PartPosition load(PartWriter writer, int minEpoch) {
     if (!fileSystem.exists(path)) {
       return null;
     }
     try (CheckpointLoader loader = new CheckpointLoader(fileSystem, path)) {
       WireReader metadata = new WireReader(loader.getMetadata());
-      if (!loader.matches(live.getIndex(), shard)
+      if (!loader.matches(index, shard)
           || metadata.readLong() != historyId
           || metadata.readVarint32() != minEpoch) {
         return null;
       }
       LoadStatus status = LoadStatus.IN_PROGRESS;
-      while (live.isFed() && status == LoadStatus.IN_PROGRESS) {
+      while (isFed.getAsBoolean() && status == LoadStatus.IN_PROGRESS) {
         status = loader.loadRows(writer, ROWS_PER_STEP);
       }
       if (status != LoadStatus.COMPLETE) {
@@ -88,18 +100,16 @@ final class PartFile {
     }
   }
 
-  /** Replaces the file by the published part. Blocks. */
-  void write(LiveIndex live, BackgroundQueue queue) throws IOException {
+  /** Replaces the file by the published part, and returns whether it did. Blocks. */
+  boolean write(ChecksummedFileWriter.SyncRunner syncRunner, LongConsumer throttleBytes)
+      throws IOException {
     fileSystem.createDirectories(DIRECTORY);
-    try (PartCheckpoint checkpoint = new PartCheckpoint(live.getIndex(), shard);
+    try (PartCheckpoint checkpoint = new PartCheckpoint(index, shard);
         ChecksummedFileWriter output =
             new ChecksummedFileWriter(
-                fileSystem,
-                path,
-                ChecksummedFileWriter.DEFAULT_CHUNK_SIZE,
-                queue::runDiskTransfer)) {
+                fileSystem, path, ChecksummedFileWriter.DEFAULT_CHUNK_SIZE, syncRunner)) {
       if (!checkpoint.hasPart()) {
-        return;
+        return false;
       }
       PartCoverage state = (PartCoverage) requireNonNull(checkpoint.getAttachment());
       WireWriter metadata = new WireWriter().writeLong(historyId).writeVarint(state.getMinEpoch());
@@ -107,15 +117,15 @@ final class PartFile {
       checkpoint.writeHeader(output, metadata.toByteArray());
       long chargedBytes = 0;
       while (!checkpoint.writeRows(output, ROWS_PER_STEP)) {
-        if (!live.isFed()) {
-          return;
+        if (!isFed.getAsBoolean()) {
+          return false;
         }
-        queue.throttleThread(output.getPosition() - chargedBytes);
+        throttleBytes.accept(output.getPosition() - chargedBytes);
         chargedBytes = output.getPosition();
       }
       output.commit();
       appliedIndex = checkpoint.getAppliedIndex();
-      live.getCounters().checkpointWrites().increment();
+      return true;
     }
   }
 

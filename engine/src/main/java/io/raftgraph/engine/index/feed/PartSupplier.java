@@ -139,7 +139,7 @@ final class PartSupplier {
     runStep(
         writer,
         Platform.Pool.BULK,
-        () -> Optional.ofNullable(file.load(live, writer, fileEpoch)),
+        () -> Optional.ofNullable(file.load(writer, fileEpoch)),
         position -> {
           if (position.isPresent()) {
             live.getCounters().checkpointLoads().increment();

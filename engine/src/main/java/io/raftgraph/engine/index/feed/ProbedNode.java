@@ -38,7 +38,9 @@ final class ProbedNode {
   }
 
   synchronized void recordReport(long round, long nowNs) {
-    roundTripNs += (nowNs - round - roundTripNs) / SMOOTHING_DIVISOR;
+    // A pause of either node says nothing about the next round trip.
+    long sampleNs = Math.min(nowNs - round, 2 * roundTripNs + RETRANSMISSION_TIMEOUT_NS);
+    roundTripNs += (sampleNs - roundTripNs) / SMOOTHING_DIVISOR;
     if (round == sentRound) {
       unansweredCount = 0;
       unansweredSinceNs = Long.MAX_VALUE;

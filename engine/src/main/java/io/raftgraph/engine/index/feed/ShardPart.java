@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 public final class ShardPart {
   private static final int MAINTENANCE_WORK_LIMIT = 1000;
 
+  /** Replaying less takes about a tenth of a second, which is not worth a file. */
+  private static final long MIN_CHECKPOINT_LOG_BYTES = 8 << 20;
+
   private final int shard;
   private final TraversalIndex index;
   private final Runnable onVotersChanged;
@@ -179,7 +182,8 @@ public final class ShardPart {
    * part.
    */
   synchronized boolean hasLongUnsavedLog() {
-    return writer != null && unsavedBytes > writer.getMemoryBytes();
+    return writer != null
+        && unsavedBytes > Math.max(MIN_CHECKPOINT_LOG_BYTES, writer.getMemoryBytes());
   }
 
   /** Frees some old versions, and returns whether more work remains. */
