@@ -21,6 +21,7 @@ public final class FinalizeCommand extends MembershipCommand {
                 MembershipServiceGrpc.getFinalizeUpgradeMethod(),
                 FinalizeUpgradeRequest.getDefaultInstance())
             .getFeatureLevel();
+    output.getErrorWriter().println("Waiting until all nodes and replicas have the level.");
     waitUntil(() -> hasReachedLevel(client.getStatus(), level));
     return "The cluster has feature level " + level + ".";
   }

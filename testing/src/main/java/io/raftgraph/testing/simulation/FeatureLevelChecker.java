@@ -135,7 +135,12 @@ final class FeatureLevelChecker {
     } else if (map.getFeatureLevel() == nextLevel) {
       require(isRequested, "the level rose without a request");
       promisedNodes = map.getNodesList().stream().map(NodeInfo::getId).toList();
-      cluster.getProcesses().forEach(this::checkPromise);
+      for (int nodeId : promisedNodes) {
+        Machine machine = cluster.getMachine(nodeId);
+        require(
+            machine.hasLostData || machine.disk.getFilePaths().contains("feature-level"),
+            "the level rose without the promise of " + machine);
+      }
     }
   }
 

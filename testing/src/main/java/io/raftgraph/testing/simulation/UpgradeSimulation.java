@@ -18,6 +18,7 @@ final class UpgradeSimulation {
       new FeatureRange(FeatureRange.SUPPORTED.min(), NEXT_LEVEL);
   private static final long RESTART_INTERVAL_NS = 2 * Scheduler.SECOND_NS;
   private static final long FINALIZE_INTERVAL_NS = 200 * Scheduler.MILLISECOND_NS;
+  private static final long PROMISE_DELAY_NS = 600 * Scheduler.MILLISECOND_NS;
   private static final long DOWNTIME_NS = 100 * Scheduler.MILLISECOND_NS;
 
   private final Simulation simulation;
@@ -88,6 +89,9 @@ final class UpgradeSimulation {
 
   private void requestFinalization() {
     checker.recordRequest();
+    if (hasFaults && listOutdatedMachines().isEmpty() && scheduler.drawChance(0.5)) {
+      raceWithPromises();
+    }
     ClientConnection.sendToRandomNode(
         cluster,
         FinalizeUpgradeRequest.getDefaultInstance(),
@@ -103,6 +107,43 @@ final class UpgradeSimulation {
             scheduler.scheduleRandomly(FINALIZE_INTERVAL_NS, this::requestFinalization);
           }
         });
+  }
+
+  /** Delays the promise of one node, and changes the cluster after the others have promised. */
+  private void raceWithPromises() {
+    Machine slowMachine = scheduler.drawElement(cluster.getMachines());
+    slowMachine.stallsBackgroundTasks = true;
+    scheduler.schedule(PROMISE_DELAY_NS, () -> slowMachine.stallsBackgroundTasks = false);
+    scheduler.schedule(
+        PROMISE_DELAY_NS / 4,
+        () -> {
+          if (hasFaults) {
+            disruptFinalization(scheduler.drawElement(cluster.getMachines()));
+          }
+        });
+  }
+
+  private void disruptFinalization(Machine machine) {
+    switch (scheduler.getRandom().nextInt(3)) {
+      case 0 -> {
+        machine.featureRange = FeatureRange.SUPPORTED;
+        cluster.cutPower(machine, 0);
+      }
+      case 1 -> {
+        if (simulation.faults.damage.wipeDisk(machine, 0)) {
+          machine.featureRange = FeatureRange.SUPPORTED;
+        }
+      }
+      default -> {
+        if (cluster.getMachines().size()
+            < cluster.profile.nodeCount() + FaultInjector.MAX_ADDED_NODES) {
+          ClientConnection.sendToRandomNode(
+              cluster,
+              MembershipChange.newBuilder().setAddNode(cluster.addMachine()).build(),
+              _ -> {});
+        }
+      }
+    }
   }
 
   /** A fault may add a node again whose machine is gone, and the finalization needs all nodes. */
