@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -68,6 +69,7 @@ public final class Replicas implements Topology.Listener {
   private boolean isWalFlushRequested;
   private boolean hasPostponedDeletion;
   private volatile boolean isLoopCatchingUp;
+  private Predicate<Replica> membershipGuard = _ -> true;
 
   Replicas(
       EngineLoop loop,
@@ -92,6 +94,15 @@ public final class Replicas implements Topology.Listener {
 
   public @Nullable Replica get(int shard) {
     return replicasByShard[shard];
+  }
+
+  /** Lets a leader change its members only while {@code guard} holds for it. */
+  public void setMembershipGuard(Predicate<Replica> guard) {
+    membershipGuard = guard;
+  }
+
+  public boolean allowsMembershipChange(Replica leader) {
+    return membershipGuard.test(leader);
   }
 
   public CommitLatency getCommitLatency() {

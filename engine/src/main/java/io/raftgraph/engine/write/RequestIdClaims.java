@@ -12,6 +12,8 @@ import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.protocol.wire.WireWriter;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Detects a caller's {@code request_id} that is reused with mutations of other shards. Before the
  * write, the {@link ClaimHandler} of the id's home shard commits its body hash. A write waits for
- * that during a failover, and skips it only if the home shard has no working majority.
+ * that during a failover, and skips it only if the home shard has no working majority. With {@link
+ * ClaimVotes} the write starts earlier, and only its response waits for the commit.
  */
 final class RequestIdClaims implements Topology.Listener {
   /** A write polls at least this often per timeout, so that it has time left after a skip. */
@@ -49,7 +52,13 @@ final class RequestIdClaims implements Topology.Listener {
   /** A leader that commits nothing during this many probes lacks a majority of working disks. */
   private static final int STALLED_PROBE_COUNT = 20;
 
+  /** Nearly all claims end within this time, and so need no timer of their own. */
+  private static final long TIMER_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(20);
+
   private final EngineLoop loop;
+  private final ClaimVotes votes;
+  private final boolean usesVotes;
+  private final List<Claim> claimsWithoutTimer = new ArrayList<>();
   private final Counter uncheckedCounter;
 
   /** By home shard, from an unanswered claim until the next answer. */
@@ -57,6 +66,8 @@ final class RequestIdClaims implements Topology.Listener {
 
   RequestIdClaims(EngineLoop loop) {
     this.loop = loop;
+    votes = new ClaimVotes(loop);
+    usesVotes = loop.getSettings().get(Writes.CLAIM_VOTES);
     uncheckedCounter = loop.getMeterRegistry().counter("raftgraph.write.unchecked.request.ids");
     outages = new Outage[loop.getTopology().getShardCount()];
     loop.getCalls().register(MessageType.CLAIM_PING, (caller, _) -> caller.reply());
@@ -86,14 +97,40 @@ final class RequestIdClaims implements Topology.Listener {
   void claimRequestId(WriteOperation operation, RequestIdentity identity) {
     RequestKey key = identity.key();
     int homeShard = Math.floorMod(key.high() ^ key.low(), outages.length);
-    if (operation.getParts().stream().allMatch(part -> part.getShard() == homeShard)) {
+    if (operation.getParts().size() == 1
+        && operation.getParts().getFirst().getShard() == homeShard) {
       operation.callHomeShard();
       return;
     }
     long timeoutNs = operation.getDeadlineNs() - loop.getNowNs();
-    new Claim(
-            operation, Math.min(PROBE_INTERVAL_NS, timeoutNs / MIN_POLL_COUNT), homeShard, identity)
-        .pollHomeShard(operation);
+    Claim claim =
+        new Claim(
+            operation,
+            Math.min(PROBE_INTERVAL_NS, timeoutNs / MIN_POLL_COUNT),
+            homeShard,
+            identity);
+    if (usesVotes && outages[homeShard] == null) {
+      claim.ballot = votes.openBallot(homeShard, identity, operation::callShardsEarly);
+    }
+    claim.pollHomeShard(operation);
+  }
+
+  /** Polls {@code claim} after its poll interval, unless it has ended long before. */
+  private void scheduleLazyPoll(Claim claim) {
+    if (claimsWithoutTimer.isEmpty()) {
+      loop.schedule(TIMER_DELAY_NS, this::startTimers);
+    }
+    claimsWithoutTimer.add(claim);
+  }
+
+  private void startTimers() {
+    for (Claim claim : claimsWithoutTimer) {
+      if (claim.waitingOperation != null) {
+        loop.schedule(
+            claim.previousPollNs + claim.pollIntervalNs - loop.getNowNs(), claim::onTimer);
+      }
+    }
+    claimsWithoutTimer.clear();
   }
 
   private long computeOutageClaimTimeoutNs() {
@@ -208,6 +245,7 @@ final class RequestIdClaims implements Topology.Listener {
     private final RequestIdentity identity;
     private @Nullable WriteOperation waitingOperation;
     private final long pollIntervalNs;
+    private ClaimVotes.@Nullable Ballot ballot;
     private boolean isCallPending;
     private long previousPollNs = Long.MIN_VALUE;
 
@@ -240,6 +278,8 @@ final class RequestIdClaims implements Topology.Listener {
       } else if (isSkipped) {
         uncheckedCounter.increment();
         resumeOperation(false);
+      } else if (isFirstPoll && pollIntervalNs > TIMER_DELAY_NS) {
+        scheduleLazyPoll(this);
       } else {
         loop.schedule(Math.min(pollIntervalNs, remainingNs), this::onTimer);
       }
@@ -279,7 +319,14 @@ final class RequestIdClaims implements Topology.Listener {
               homeShard,
               MessageType.CLAIM_ID,
               deadlineNs,
-              ShardCall.of(identity::encode, this::onReply, this::onFailure));
+              ShardCall.of(this::writeRequest, this::onReply, this::onFailure));
+    }
+
+    private void writeRequest(WireWriter output) {
+      identity.encode(output);
+      if (ballot != null) {
+        ballot.encode(output);
+      }
     }
 
     private void onTimer() {
@@ -312,16 +359,24 @@ final class RequestIdClaims implements Topology.Listener {
     }
 
     private void resumeOperation(boolean isIdReused) {
-      WriteOperation operation = waitingOperation;
-      waitingOperation = null;
+      WriteOperation operation = takeOperation();
       if (operation != null) {
-        operation.callShards(isIdReused);
+        operation.onClaimEnded(isIdReused);
       }
     }
 
-    private void refuseOperation(ErrorDetail error) {
+    private @Nullable WriteOperation takeOperation() {
+      if (ballot != null) {
+        votes.closeBallot(ballot);
+        ballot = null;
+      }
       WriteOperation operation = waitingOperation;
       waitingOperation = null;
+      return operation;
+    }
+
+    private void refuseOperation(ErrorDetail error) {
+      WriteOperation operation = takeOperation();
       if (operation != null) {
         operation.refuseRequest(operation.explainFailure(homeShard, error));
       }

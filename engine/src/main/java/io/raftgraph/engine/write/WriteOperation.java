@@ -40,6 +40,11 @@ final class WriteOperation {
   private boolean isDuplicate;
   private boolean isIdReused;
   private boolean awaitsInHalves;
+
+  /** Set from {@link #callShardsEarly} on. The claim then counts like one more part. */
+  private boolean hasStartedEarly;
+
+  private @Nullable ErrorDetail claimError;
   private MessageType callType = MessageType.SHARD_WRITE;
 
   WriteOperation(WriteCoordinator coordinator, RequestContext context, int mutationCount) {
@@ -97,6 +102,21 @@ final class WriteOperation {
     }
   }
 
+  /** Starts the write before its claim is committed. The response still waits for the claim. */
+  void callShardsEarly() {
+    hasStartedEarly = true;
+    callShards(false);
+  }
+
+  /** Continues after the claim was committed or skipped. */
+  void onClaimEnded(boolean isIdReused) {
+    if (hasStartedEarly) {
+      onPartCompleted();
+    } else {
+      callShards(isIdReused);
+    }
+  }
+
   /** Replaces {@link #callShards} if the only part is in the home shard of the request's id. */
   void callHomeShard() {
     callType = MessageType.CLAIM_AND_WRITE;
@@ -107,10 +127,15 @@ final class WriteOperation {
     return deadlineNs;
   }
 
-  /** Ends the request instead of {@link #callShards}. */
+  /** Replaces {@link #onClaimEnded} if the claim has failed. */
   void refuseRequest(ErrorDetail error) {
-    coordinator.onCompleted(this);
-    context.fail(error);
+    if (hasStartedEarly) {
+      claimError = error;
+      onPartCompleted();
+    } else {
+      coordinator.onCompleted(this);
+      context.fail(error);
+    }
   }
 
   /** Calls for {@code part} again after a delay; returns false if the deadline is too near. */
@@ -159,10 +184,17 @@ final class WriteOperation {
   }
 
   void onPartCompleted() {
-    if (++completedCount < parts.size()) {
+    if (++completedCount < parts.size() + (hasStartedEarly ? 1 : 0)) {
       return;
     }
     coordinator.onCompleted(this);
+    if (claimError != null) {
+      context.fail(
+          ErrorCode.OUTCOME_UNKNOWN,
+          "the write may have been applied, but its request_id is not yet recorded (%s); retry with the same request_id"
+              .formatted(claimError.getCode()));
+      return;
+    }
     ErrorDetail worstError = null;
     boolean isAnyApplied = false;
     for (ShardPart part : parts) {

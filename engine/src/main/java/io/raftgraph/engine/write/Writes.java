@@ -45,10 +45,17 @@ public final class Writes {
           "Edge changes per shard that their target shards have not saved; beyond it changes of edges to"
               + " the lagging shards get OVERLOADED.");
 
+  static final Setting<Boolean> CLAIM_VOTES =
+      Setting.ofBoolean(
+          "write.claim_votes",
+          true,
+          "Starts a write once a majority of its home shard holds its request_id in memory. With false it waits for that commit.");
+
   public static final List<Setting<?>> SETTINGS =
       List.of(
           DEDUPLICATION_WINDOW,
           DEDUPLICATION_MEMORY,
+          CLAIM_VOTES,
           DEFAULT_TIMEOUT,
           IN_FLIGHT_SIZE,
           UNCOMMITTED_SIZE,
@@ -86,9 +93,11 @@ public final class Writes {
     WriteAdmission admission = new WriteAdmission(loop.getSettings(), capacity, deletions);
     ShardWriteHandler writeHandler =
         new ShardWriteHandler(loop, clock, window, replicas, admission, mirrors, deletions);
-    ClaimHandler claimHandler = new ClaimHandler(admission, writeHandler);
+    new ClaimHandler(
+        replicas,
+        admission,
+        writeHandler,
+        new ClaimWitness(loop, replicas, loop.getSettings().get(DEDUPLICATION_WINDOW)));
     LeaderCalls.register(replicas, MessageType.SHARD_WRITE, writeHandler::handleCall);
-    LeaderCalls.register(replicas, MessageType.CLAIM_ID, claimHandler::handleClaim);
-    LeaderCalls.register(replicas, MessageType.CLAIM_AND_WRITE, claimHandler::handleClaimAndWrite);
   }
 }

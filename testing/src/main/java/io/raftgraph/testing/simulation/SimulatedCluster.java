@@ -51,6 +51,12 @@ final class SimulatedCluster implements AutoCloseable {
   /** The unexpected exceptions that the processes survived which have ended since. */
   long internalErrorCount;
 
+  /** The processes that have ended. */
+  long exitCount;
+
+  /** The request ids that those processes did not check. */
+  private long uncheckedRequestIdCount;
+
   /** Learns of each node whose release has refused a feature level, at its start or later. */
   BiConsumer<Machine, RaftGraphException> levelRefusalListener =
       (machine, error) -> {
@@ -114,6 +120,17 @@ final class SimulatedCluster implements AutoCloseable {
 
   List<SimulatedProcess> getProcesses() {
     return machines.stream().flatMap(machine -> Stream.ofNullable(machine.process)).toList();
+  }
+
+  /** Counts the writes of the whole run that went on without the check for a reused id. */
+  long countUncheckedRequestIds() {
+    return uncheckedRequestIdCount
+        + getProcesses().stream().mapToLong(SimulatedCluster::countUncheckedRequestIds).sum();
+  }
+
+  private static long countUncheckedRequestIds(SimulatedProcess process) {
+    return (long)
+        process.getMeterRegistry().counter("raftgraph.write.unchecked.request.ids").count();
   }
 
   /** Returns the topology with the newest cluster map among the running nodes. */
@@ -180,6 +197,8 @@ final class SimulatedCluster implements AutoCloseable {
     SimulatedProcess process = machine.process;
     machine.process = null;
     if (process != null) {
+      exitCount++;
+      uncheckedRequestIdCount += countUncheckedRequestIds(process);
       process.exit();
       network.announceChange(machine, silently);
     }

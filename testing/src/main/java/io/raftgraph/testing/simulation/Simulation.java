@@ -61,6 +61,9 @@ final class Simulation implements AutoCloseable {
     }
     try (Simulation simulation = new Simulation(scheduler, profile, coverage)) {
       simulation.diversifyLoad(evolvingProbability);
+      if (scheduler.drawChance(0.2)) {
+        simulation.startReusedIdProbe(false);
+      }
       simulation.faults.startRandomFaults();
       scheduler.runFor(FAULT_PHASE_NS);
       simulation.healAndCheck();
@@ -95,6 +98,7 @@ final class Simulation implements AutoCloseable {
                   shard -> new ProgressProbe(cluster, simulation.clients, healthyMachines, shard))
               .toList();
       probes.forEach(ProgressProbe::start);
+      simulation.startReusedIdProbe(true);
       scheduler.runFor(Scheduler.SECOND_NS);
       simulation.faults.startFaultsOn(machines.subList(0, faultyCount));
       scheduler.runFor(FAULT_PHASE_NS);
@@ -107,10 +111,17 @@ final class Simulation implements AutoCloseable {
     Scheduler scheduler = new Scheduler(new SplittableRandom(seed));
     try (Simulation simulation =
         new Simulation(scheduler, Profile.drawForBarriers(scheduler, hasIndex), coverage)) {
+      simulation.startReusedIdProbe(false);
       simulation.faults.startRandomFaults();
       scheduler.runFor(FAULT_PHASE_NS);
       simulation.healAndCheck();
     }
+  }
+
+  private void startReusedIdProbe(boolean keepsMajorities) {
+    ReusedIdProbe probe = new ReusedIdProbe(cluster, keepsMajorities);
+    probe.start();
+    cluster.scheduler.schedule(FAULT_PHASE_NS, probe::stop);
   }
 
   void diversifyLoad(double evolvingProbability) {

@@ -1,0 +1,191 @@
+package io.raftgraph.engine.write;
+
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.PeerHealth;
+import io.raftgraph.engine.runtime.ShardCall;
+import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.engine.shard.Waiter;
+import io.raftgraph.engine.wire.MessageType;
+import io.raftgraph.graph.outcome.RequestIdentity;
+import io.raftgraph.graph.outcome.RequestKey;
+import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.raft.Configuration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Logs, at the start of one term of leadership, the claims that earlier leaders may have granted
+ * without committing them. Until then the leader answers no claim and changes no member.
+ *
+ * <p>A majority holds each granted claim ({@link ClaimWitness}), and a replica in this term votes
+ * for no earlier leader. So any majority in this term reports the claim, unless a restart has
+ * emptied a witness. To cover one restart too, the leader briefly waits for all healthy voters.
+ */
+final class ClaimRecovery {
+  /** The wait for one answer, and for the healthy voters beyond a majority. */
+  private static final long TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  private static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  private enum Stage {
+    COLLECTING,
+    LOGGING,
+    COMPLETE,
+    CLOSED
+  }
+
+  private final Replica leader;
+  private final EngineLoop loop;
+  private final long term;
+  private final Configuration configuration;
+  private final Map<RequestKey, Set<Integer>> bodyHashesByKey = new LinkedHashMap<>();
+
+  /** The current replicas that have answered in this term. */
+  private final Set<Integer> countedNodes = new HashSet<>();
+
+  /** Also has the nodes without a current replica, which grant nothing. */
+  private final Set<Integer> answeredNodes = new HashSet<>();
+
+  private final List<Runnable> waitingTasks = new ArrayList<>();
+  private Stage stage = Stage.COLLECTING;
+  private boolean hasTimedOut;
+
+  ClaimRecovery(Replica leader, List<RequestIdentity> ownClaims) {
+    this.leader = leader;
+    loop = leader.getLoop();
+    term = leader.getTerm();
+    configuration = leader.getRaft().configuration();
+    ownClaims.forEach(this::addClaim);
+    countedNodes.add(loop.getNodeId());
+    answeredNodes.add(loop.getNodeId());
+
+    configuration.voters().forEach(this::queryNode);
+    loop.schedule(
+        TIMEOUT_NS,
+        () -> {
+          hasTimedOut = true;
+          finishCollection();
+        });
+    finishCollection();
+  }
+
+  boolean isComplete() {
+    return stage == Stage.COMPLETE;
+  }
+
+  /** Runs {@code task} once the recovery is complete or the term has ended. */
+  void runWhenEnded(Runnable task) {
+    waitingTasks.add(task);
+  }
+
+  void close() {
+    endRecovery(Stage.CLOSED);
+  }
+
+  private void queryNode(int node) {
+    if (stage != Stage.COLLECTING || countedNodes.contains(node)) {
+      return;
+    }
+    ShardCall call =
+        ShardCall.of(
+            _ -> {},
+            reply -> readReply(node, reply),
+            _ -> {
+              answeredNodes.add(node);
+              continueCollection(node);
+            });
+    loop.getCalls()
+        .callNode(
+            node,
+            leader.getShard(),
+            MessageType.LIST_HELD_CLAIMS,
+            loop.getNowNs() + TIMEOUT_NS,
+            call);
+  }
+
+  private void readReply(int node, WireReader reply) {
+    if (stage != Stage.COLLECTING) {
+      return;
+    }
+    boolean isCurrent = reply.readBoolean();
+    boolean hasReachedTerm = reply.readVarint() >= term;
+    while (reply.hasRemaining()) {
+      addClaim(RequestIdentity.decode(reply));
+    }
+    if (isCurrent && hasReachedTerm) {
+      countedNodes.add(node);
+    }
+    if (!isCurrent || hasReachedTerm) {
+      answeredNodes.add(node);
+    }
+    continueCollection(node);
+  }
+
+  private void addClaim(RequestIdentity identity) {
+    bodyHashesByKey.computeIfAbsent(identity.key(), _ -> new HashSet<>()).add(identity.bodyHash());
+  }
+
+  private void continueCollection(int node) {
+    finishCollection();
+    loop.schedule(RETRY_DELAY_NS, () -> queryNode(node));
+  }
+
+  private void finishCollection() {
+    if (stage != Stage.COLLECTING
+        || !configuration.hasQuorum(countedNodes::contains)
+        || (!hasTimedOut && configuration.voters().stream().anyMatch(this::isAnswerExpected))) {
+      return;
+    }
+    if (bodyHashesByKey.isEmpty()) {
+      endRecovery(Stage.COMPLETE);
+    } else {
+      stage = Stage.LOGGING;
+      leader.awaitWritable(Waiter.of(this::logClaims, () -> {}));
+    }
+  }
+
+  private boolean isAnswerExpected(int node) {
+    return !answeredNodes.contains(node)
+        && loop.getTopology().isConnected(node)
+        && loop.getNode().getPeerHealth().getState(node) == PeerHealth.State.HEALTHY;
+  }
+
+  /** Applies no admission control: the witnesses bound the number of claims. */
+  private void logClaims() {
+    if (stage == Stage.LOGGING) {
+      bodyHashesByKey.forEach(
+          (key, bodyHashes) ->
+              leader
+                  .getEvaluator()
+                  .claimKey(
+                      new RequestIdentity(
+                          ClaimHandler.getClaimKey(key), selectBodyHash(bodyHashes), 0)));
+      endRecovery(Stage.COMPLETE);
+    }
+  }
+
+  /**
+   * Of several bodies, at most one was granted, but it is unknown which. The id then goes to none
+   * of them, and the deciding shards still report the outcome of one that they have applied.
+   */
+  private static int selectBodyHash(Set<Integer> bodyHashes) {
+    int bodyHash = bodyHashes.iterator().next();
+    while (bodyHashes.size() > 1 && bodyHashes.contains(bodyHash)) {
+      bodyHash++;
+    }
+    return bodyHash;
+  }
+
+  /** The tasks run at the end of the cycle, because this may run within a callback of Raft. */
+  private void endRecovery(Stage finalStage) {
+    stage = finalStage;
+    bodyHashesByKey.clear();
+    waitingTasks.forEach(loop::runAtCycleEnd);
+    waitingTasks.clear();
+  }
+}
