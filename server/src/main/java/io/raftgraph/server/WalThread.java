@@ -21,8 +21,6 @@ final class WalThread {
     250, 500, 1000, 2500, 5000, 10_000, 25_000, 100_000, 1_000_000
   };
 
-  private static final int CYCLES_PER_SYNC = 2;
-
   /** Shorter than that of the loops, which every write would otherwise wait for twice. */
   private static final long TIME_SLICE_US = 100;
 
@@ -82,7 +80,7 @@ final class WalThread {
         fsyncTimer.record(System.nanoTime() - startNs, TimeUnit.NANOSECONDS);
         fsyncCounter.increment();
         if (pacer.isBusy(System.nanoTime())) {
-          pacer.sleep(startNs, CYCLES_PER_SYNC);
+          pacer.sleepAfterSync(startNs);
         }
       } else {
         LockSupport.park();

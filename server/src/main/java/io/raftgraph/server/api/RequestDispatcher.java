@@ -114,6 +114,7 @@ public final class RequestDispatcher {
    */
   public void dispatch(ApiCall call, byte[] bytes, int offset, int length) {
     call.startNs = nowNs;
+    loop.countRequest();
     ErrorDetail refusal = call.method.findRefusal(call.principal);
     if (refusal != null) {
       call.fail(refusal);

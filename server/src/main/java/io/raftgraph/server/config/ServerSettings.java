@@ -86,8 +86,8 @@ public final class ServerSettings {
   public static final Setting<Duration> CYCLE_INTERVAL =
       Setting.ofDuration(
           "node.cycle_interval",
-          "600us",
-          "While a node serves many concurrent requests: the least time between two cycles of an event loop. The WAL syncs at most every second interval.");
+          "1ms",
+          "While a node is busy: the least time between two WAL syncs, and between two cycles of an event loop at a high request rate. At lower rates, cycles are down to half of it apart.");
   public static final Setting<Boolean> ASYNC_TEARDOWN =
       Setting.ofBoolean(
           "node.async_teardown",

@@ -4,16 +4,13 @@ import io.raftgraph.server.loop.ServerLoop;
 
 /**
  * Runs the flush of one connection or stream at the end of a cycle. A socket write costs about 30
- * µs, so a busy node flushes at most in every other cycle, and less often in a large cluster.
- * Confined to the calling loop.
+ * µs, so a busy node of a large cluster skips some cycles. Confined to the calling loop.
  */
 final class PacedFlusher {
-  private static final int MIN_BUSY_CYCLE_COUNT = 2;
 
   private final ServerLoop loop = ServerLoop.getCurrent();
   private final Runnable flush;
   private final Runnable cycleEndTask = this::onCycleEnd;
-  private long lastFlushCycle;
   private long lastFlushNs = System.nanoTime();
   private boolean isRequested;
 
@@ -30,13 +27,10 @@ final class PacedFlusher {
 
   private void onCycleEnd() {
     long nowNs = System.nanoTime();
-    if (loop.isBusy()
-        && (loop.getCycleCount() - lastFlushCycle < MIN_BUSY_CYCLE_COUNT
-            || nowNs - lastFlushNs < loop.getPacer().getPacketGapNs() * 3 / 4)) {
+    if (loop.isBusy() && nowNs - lastFlushNs < loop.getPacer().getPacketGapNs() * 3 / 4) {
       loop.runAfterNextCycle(cycleEndTask);
       return;
     }
-    lastFlushCycle = loop.getCycleCount();
     lastFlushNs = nowNs;
     isRequested = false;
     flush.run();

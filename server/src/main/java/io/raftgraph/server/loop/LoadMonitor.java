@@ -5,7 +5,10 @@ import java.lang.management.ThreadMXBean;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
-/** Measures the CPU utilization of a node's loops. One thread samples, and any reads. */
+/**
+ * Measures the CPU utilization and the request rate of a node's loops. One thread samples, and any
+ * reads.
+ */
 public final class LoadMonitor {
   public static final long SAMPLE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(25);
 
@@ -14,6 +17,8 @@ public final class LoadMonitor {
 
   private final List<ServerLoop> loops;
   private final Pacer pacer;
+  private final RateTrigger rateTrigger = new RateTrigger();
+  private long requestCount;
   private long cpuTimeNs;
   private long sampleTimeNs = System.nanoTime();
   private volatile double utilization;
@@ -40,5 +45,10 @@ public final class LoadMonitor {
     utilization =
         previous + (sample - previous) * Math.min(1, (double) elapsedNs / SMOOTHING_TIME_NS);
     pacer.setUtilization(utilization);
+
+    long newRequestCount = loops.stream().mapToLong(ServerLoop::getRequestCount).sum();
+    rateTrigger.addSample(elapsedNs, newRequestCount - requestCount, utilization);
+    requestCount = newRequestCount;
+    pacer.setRequestRate(rateTrigger.getRequestRate() / loops.size(), rateTrigger.isActive());
   }
 }

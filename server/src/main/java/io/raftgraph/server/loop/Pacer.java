@@ -6,15 +6,25 @@ import java.util.concurrent.locks.LockSupport;
 import org.agrona.collections.Int2IntHashMap;
 
 /**
- * Spaces the iterations of a node's threads while it serves many concurrent requests. Thread-safe.
+ * Spaces the iterations of a node's threads while it serves many concurrent requests, or a high
+ * rate ({@link RateTrigger}). Thread-safe.
  *
  * <p>A thread that reacts to every message pays for a wake-up and several system calls per message.
  * With few requests in progress there is nothing to batch, and no thread waits. See
- * journal/batching.md.
+ * journal/batching.md and journal/cheaper-writes.md.
  */
 public final class Pacer {
   /** The unanswered requests from which the node counts as busy. */
   private static final int MIN_CONCURRENCY = 24;
+
+  /** The requests per second and loop from which cycles are a whole interval apart. */
+  private static final double FULL_INTERVAL_RATE = 2500;
+
+  /** At lower rates the CPUs can afford shorter cycles, down to this share of the interval. */
+  private static final double MIN_INTERVAL_SHARE = 0.5;
+
+  /** With fewer peers, the cycles limit the packets enough. */
+  private static final int MIN_PACKET_GAP_PEER_COUNT = 7;
 
   private static final long BUSY_PERIOD_NS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long REPORT_PERIOD_NS = TimeUnit.MILLISECONDS.toNanos(5);
@@ -28,7 +38,9 @@ public final class Pacer {
   private static final double HIGH_UTILIZATION = 0.5;
   private static final double LOW_UTILIZATION = 0.45;
 
-  private final long cycleIntervalNs;
+  private final long maxIntervalNs;
+  private volatile long cycleIntervalNs;
+  private volatile boolean isRateHigh;
   private volatile boolean isUtilizationHigh;
   private volatile long packetGapNs;
 
@@ -40,12 +52,13 @@ public final class Pacer {
   private volatile long busyUntilNs = System.nanoTime();
 
   public Pacer(Duration cycleInterval) {
-    this.cycleIntervalNs = cycleInterval.toNanos();
+    maxIntervalNs = cycleInterval.toNanos();
+    cycleIntervalNs = maxIntervalNs;
   }
 
   public void reportConcurrency(long nowNs, int loopIndex, int requestCount) {
     if (requestCount > 1
-        && cycleIntervalNs > 0
+        && maxIntervalNs > 0
         && busyUntilNs - nowNs < BUSY_PERIOD_NS / 2
         && sumRequestCounts(nowNs, loopIndex, requestCount) >= MIN_CONCURRENCY) {
       busyUntilNs = nowNs + BUSY_PERIOD_NS;
@@ -64,7 +77,7 @@ public final class Pacer {
 
   public void setPeerCount(int peerCount) {
     long gapNs = Math.min(peerCount * PACKET_GAP_PER_PEER_NS, MAX_PACKET_GAP_NS);
-    packetGapNs = gapNs > cycleIntervalNs ? gapNs : 0;
+    packetGapNs = peerCount >= MIN_PACKET_GAP_PEER_COUNT ? gapNs : 0;
   }
 
   /**
@@ -73,6 +86,14 @@ public final class Pacer {
    */
   public long getPacketGapNs() {
     return packetGapNs;
+  }
+
+  /** Sets the requests per second and loop, and whether that rate alone makes the node busy. */
+  void setRequestRate(double ratePerLoop, boolean isHigh) {
+    isRateHigh = isHigh && maxIntervalNs > 0;
+    cycleIntervalNs =
+        (long)
+            (maxIntervalNs * Math.clamp(ratePerLoop / FULL_INTERVAL_RATE, MIN_INTERVAL_SHARE, 1));
   }
 
   /** Sets the share of their CPUs that the loops use. Only one thread may call this. */
@@ -89,7 +110,7 @@ public final class Pacer {
   }
 
   public boolean isBusy(long nowNs) {
-    return busyUntilNs - nowNs > 0;
+    return isRateHigh || busyUntilNs - nowNs > 0;
   }
 
   /**
@@ -101,8 +122,16 @@ public final class Pacer {
   }
 
   /** Sleeps until {@code cycleCount} intervals after {@code startNs}. */
-  public void sleep(long startNs, int cycleCount) {
-    long endNs = startNs + cycleCount * cycleIntervalNs;
+  void sleep(long startNs, int cycleCount) {
+    sleepUntil(startNs + cycleCount * cycleIntervalNs);
+  }
+
+  /** Sleeps until a busy node's next WAL sync is due, if the last one began at {@code startNs}. */
+  public void sleepAfterSync(long startNs) {
+    sleepUntil(startNs + maxIntervalNs);
+  }
+
+  private static void sleepUntil(long endNs) {
     for (long nowNs = System.nanoTime(); endNs - nowNs > 0; nowNs = System.nanoTime()) {
       LockSupport.parkNanos(endNs - nowNs);
     }

@@ -39,6 +39,7 @@ public final class ServerLoop extends FastThreadLocalThread {
   private final ManualIoEventLoop ioLoop;
   private final ArrayDeque<Runnable> afterCycleTasks = new ArrayDeque<>();
   private final AtomicLong spareNs = new AtomicLong();
+  private final AtomicLong requestCount = new AtomicLong();
   private final ArrayDeque<Runnable> afterNextCycleTasks = new ArrayDeque<>();
   private final Queue<Output> addedOutputs = new ConcurrentLinkedQueue<>();
   private final ArrayDeque<Output> outputs = new ArrayDeque<>();
@@ -51,7 +52,6 @@ public final class ServerLoop extends FastThreadLocalThread {
    */
   private boolean hasSpareTime;
 
-  private long cycleCount;
   private final AtomicLong sendNs = new AtomicLong();
   private volatile int kernelThreadId;
   private volatile boolean wakeRequested;
@@ -88,6 +88,16 @@ public final class ServerLoop extends FastThreadLocalThread {
     }
   }
 
+  /** Counts a client's request for the {@link Pacer}. Called on this thread. */
+  public void countRequest() {
+    requestCount.setRelease(requestCount.getPlain() + 1);
+  }
+
+  /** Thread-safe. */
+  long getRequestCount() {
+    return requestCount.getAcquire();
+  }
+
   /** Returns the sum of {@link Pacer#getSpareNs} over all cycles. Thread-safe. */
   public long getSpareNs() {
     return spareNs.getAcquire();
@@ -111,10 +121,6 @@ public final class ServerLoop extends FastThreadLocalThread {
   /** Returns 0 before the thread has started, and without a proc file system. Thread-safe. */
   int getKernelThreadId() {
     return kernelThreadId;
-  }
-
-  public long getCycleCount() {
-    return cycleCount;
   }
 
   public Pacer getPacer() {
@@ -262,7 +268,6 @@ public final class ServerLoop extends FastThreadLocalThread {
     while (!afterNextCycleTasks.isEmpty()) {
       afterCycleTasks.add(afterNextCycleTasks.remove());
     }
-    cycleCount++;
     if (engine != null) {
       engine.measureDelay();
     }
