@@ -15,7 +15,7 @@ import java.util.List;
  * an evaluation, and the graph stays as the other checkers expect it.
  */
 final class ReusedIdProbe {
-  private static final int CONCURRENT_PAIR_COUNT = 3;
+  private static final int MAX_PENDING_PAIR_COUNT = 32;
   private static final long INTERVAL_NS = 20 * Scheduler.MILLISECOND_NS;
 
   private static final long PAIR_TIMEOUT_NS = 4 * Scheduler.SECOND_NS;
@@ -27,6 +27,7 @@ final class ReusedIdProbe {
   private final Scheduler scheduler;
   private final boolean keepsMajorities;
   private int pairCount;
+  private int pendingPairCount;
   private boolean isStopped;
 
   /**
@@ -40,8 +41,9 @@ final class ReusedIdProbe {
   }
 
   void start() {
-    for (int i = 0; i < CONCURRENT_PAIR_COUNT; i++) {
+    if (!isStopped) {
       sendPair();
+      scheduler.scheduleRandomly(INTERVAL_NS, this::start);
     }
   }
 
@@ -50,7 +52,8 @@ final class ReusedIdProbe {
   }
 
   private void sendPair() {
-    if (!isStopped) {
+    if (pendingPairCount < MAX_PENDING_PAIR_COUNT) {
+      pendingPairCount++;
       Pair pair = new Pair();
       pair.sendAttempt(createRequest(pair.requestId, "first"));
       scheduler.scheduleRandomly(
@@ -109,7 +112,7 @@ final class ReusedIdProbe {
       if (evaluatedCount == 2 && countExcuses() == initialExcuseCount) {
         throw new PromiseViolation("reuse", "shards evaluated both requests with id", requestId);
       }
-      scheduler.scheduleRandomly(INTERVAL_NS, ReusedIdProbe.this::sendPair);
+      pendingPairCount--;
     }
   }
 }
