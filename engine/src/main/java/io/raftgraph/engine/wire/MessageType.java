@@ -121,11 +121,26 @@ public enum MessageType {
    */
   SHARD_WRITE(50, 1, UNPINNED, UNPINNED),
   RECLAIM_MEMORY(51, 1, EMPTY, EMPTY),
-  CLAIM_ID(52, 1, encodedBy("RequestIdentity"), fields("isReused:boolean")),
+  /** The request is a {@code RequestIdentity} and a {@code ClaimVotes.Ballot}. */
+  CLAIM_ID(
+      52,
+      1,
+      fields(
+          "keyHigh:long keyLow:long bodyHash:int submissionId:int ballotId:long coordinatorLoop:varint [witnessNode:varint]"),
+      fields("isReused:boolean")),
   /** Shows whether a node is reachable. */
   CLAIM_PING(53, 1, EMPTY, EMPTY),
   /** Like {@link #SHARD_WRITE}, for a request that only its home shard decides. */
   CLAIM_AND_WRITE(54, 1, UNPINNED, UNPINNED),
+  WITNESS_CLAIM(
+      55, 1, fields("keyHigh:long keyLow:long bodyHash:int submissionId:int ballotId:long")),
+  CLAIM_VOTE(56, 1, fields("ballotId:long term:varint isLeader:boolean")),
+  LIST_HELD_CLAIMS(
+      57,
+      1,
+      EMPTY,
+      fields(
+          "isCurrent:boolean term:varint [keyHigh:long keyLow:long bodyHash:int submissionId:int]")),
   /** The mirrors follow the header, as {@code MirrorLink} writes them. */
   MIRROR_BATCH(
       60, 1, encodedBy("MirrorBatchHeader"), fields("bookmarkPosition:varint isSaved:boolean")),

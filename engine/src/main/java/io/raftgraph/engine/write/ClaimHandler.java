@@ -66,8 +66,9 @@ final class ClaimHandler {
   private void handleClaim(Replica leader, Caller caller, WireReader request) {
     RequestIdentity identity = RequestIdentity.decode(request);
     boolean isReused = claimId(leader, identity);
-    if (!isReused && request.hasRemaining()) {
-      voteForClaim(leader, caller.getNodeId(), identity, ClaimVotes.Ballot.decode(request));
+    ClaimVotes.Ballot ballot = ClaimVotes.Ballot.decode(request);
+    if (!isReused && !ballot.witnessNodes().isEmpty()) {
+      voteForClaim(leader, caller.getNodeId(), identity, ballot);
     }
     LeaderCalls.awaitCommit(
         leader,

@@ -10,7 +10,6 @@ import io.raftgraph.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.collections.Long2ObjectHashMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Collects a coordinator's votes on its claims, so that a write starts after one round trip to its
@@ -28,6 +27,9 @@ final class ClaimVotes {
    * @param witnessNodes the followers that are asked too
    */
   record Ballot(long id, int coordinatorLoop, List<Integer> witnessNodes) {
+    /** Asks for no vote. */
+    static final Ballot NONE = new Ballot(0, 0, List.of());
+
     static Ballot decode(WireReader input) {
       long id = input.readLong();
       int coordinatorLoop = input.readVarint32();
@@ -87,12 +89,13 @@ final class ClaimVotes {
 
   /**
    * Asks witnesses in {@code homeShard} for their votes, and returns the ballot for its leader, or
-   * null if there are too few. {@code onGranted} runs at most once, before {@link #closeBallot}.
+   * {@link Ballot#NONE} if there are too few. {@code onGranted} runs at most once, before {@link
+   * #closeBallot}.
    */
-  @Nullable Ballot openBallot(int homeShard, RequestIdentity identity, Runnable onGranted) {
+  Ballot openBallot(int homeShard, RequestIdentity identity, Runnable onGranted) {
     List<Integer> witnessNodes = selectWitnesses(homeShard);
     if (witnessNodes.isEmpty()) {
-      return null;
+      return Ballot.NONE;
     }
     Ballot ballot = new Ballot(nextBallotId++, loop.getIndex(), witnessNodes);
     talliesByBallotId.put(ballot.id, new Tally(ballot, onGranted));
@@ -106,7 +109,9 @@ final class ClaimVotes {
   }
 
   void closeBallot(Ballot ballot) {
-    talliesByBallotId.remove(ballot.id);
+    if (!ballot.witnessNodes.isEmpty()) {
+      talliesByBallotId.remove(ballot.id);
+    }
   }
 
   /** Prefers this node, whose vote needs no packet, and spreads the others by ballot. */

@@ -155,6 +155,12 @@ final class ClaimWitness {
             shard,
             MessageType.CLAIM_ID,
             loop.getNowNs() + SUBMIT_INTERVAL_NS,
-            ShardCall.of(identity::encode, _ -> releaseClaim(shard, identity.key()), _ -> {}));
+            ShardCall.of(
+                request -> {
+                  identity.encode(request);
+                  ClaimVotes.Ballot.NONE.encode(request);
+                },
+                _ -> releaseClaim(shard, identity.key()),
+                _ -> {}));
   }
 }

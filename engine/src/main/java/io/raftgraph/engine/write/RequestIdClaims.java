@@ -245,7 +245,7 @@ final class RequestIdClaims implements Topology.Listener {
     private final RequestIdentity identity;
     private @Nullable WriteOperation waitingOperation;
     private final long pollIntervalNs;
-    private ClaimVotes.@Nullable Ballot ballot;
+    private ClaimVotes.Ballot ballot = ClaimVotes.Ballot.NONE;
     private boolean isCallPending;
     private long previousPollNs = Long.MIN_VALUE;
 
@@ -324,9 +324,7 @@ final class RequestIdClaims implements Topology.Listener {
 
     private void writeRequest(WireWriter output) {
       identity.encode(output);
-      if (ballot != null) {
-        ballot.encode(output);
-      }
+      ballot.encode(output);
     }
 
     private void onTimer() {
@@ -366,10 +364,7 @@ final class RequestIdClaims implements Topology.Listener {
     }
 
     private @Nullable WriteOperation takeOperation() {
-      if (ballot != null) {
-        votes.closeBallot(ballot);
-        ballot = null;
-      }
+      votes.closeBallot(ballot);
       WriteOperation operation = waitingOperation;
       waitingOperation = null;
       return operation;

@@ -1,0 +1,127 @@
+package io.raftgraph.testing.simulation;
+
+import static io.raftgraph.testing.simulation.BlockingCluster.findVertex;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.raftgraph.client.Mutations;
+import io.raftgraph.graph.outcome.RequestKey;
+import io.raftgraph.protocol.v1.WriteRequest;
+import io.raftgraph.protocol.v1.WriteResponse;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The home shard's leader cannot replicate, but still votes. The deciding shard is healthy. */
+final class ClaimVoteTest {
+  private static final int HOME_SHARD = 0;
+  private static final String REQUEST_ID = findRequestId();
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void writeStartsBeforeTheClaimIsCommittedButIsAnsweredAfterwards(boolean usesVotes) {
+    try (BlockingCluster cluster =
+        new BlockingCluster(1, Map.of("write.claim_votes", String.valueOf(usesVotes)))) {
+      int homeNode = cutHomeLeader(cluster);
+      int shard = findShardLedElsewhere(cluster, homeNode);
+
+      CompletableFuture<byte[]> write = cluster.send(homeNode, createRequest(shard, "first"));
+      cluster.runFor(Duration.ofMillis(50));
+
+      assertThat(cluster.getChanges(shard)).hasSize(usesVotes ? 1 : 0);
+      assertThat(write).isNotDone();
+      cluster.runUntil(write::isDone);
+      assertThat(write).isCompleted();
+      assertThat(cluster.getChanges(shard)).hasSize(1);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 60_000})
+  void idStaysClaimedAfterACrashOfItsLeaderAndCoordinator(int downtimeMs) {
+    for (int seed = 1; seed <= 4; seed++) {
+      try (BlockingCluster cluster = new BlockingCluster(seed, Map.of())) {
+        int homeNode = cutHomeLeader(cluster);
+        int shard = findShardLedElsewhere(cluster, homeNode);
+        var _ = cluster.send(homeNode, createRequest(shard, "first"));
+        cluster.runUntil(() -> !cluster.getChanges(shard).isEmpty());
+
+        cluster.crashNode(homeNode, Duration.ofMillis(downtimeMs));
+        int survivor = homeNode % BlockingCluster.NODE_COUNT + 1;
+
+        assertReused(cluster, survivor, createRequest(HOME_SHARD, "second"));
+        assertThat(write(cluster, survivor, createRequest(shard, "first")).getDuplicate()).isTrue();
+      }
+    }
+  }
+
+  @Test
+  void deposedLeaderStartsNoWrite() {
+    try (BlockingCluster cluster = new BlockingCluster(1, Map.of())) {
+      int homeNode = cutHomeLeader(cluster);
+      int shard = findShardLedElsewhere(cluster, homeNode);
+      cluster.resetConnections(homeNode);
+      cluster.runUntil(() -> cluster.findLeader(HOME_SHARD).orElse(homeNode) != homeNode);
+      write(
+          cluster,
+          cluster.findLeader(HOME_SHARD).orElseThrow(),
+          createRequest(HOME_SHARD, "first"));
+      cluster.runFor(Duration.ofMillis(100));
+      assertThat(cluster.countLeaders(HOME_SHARD)).isEqualTo(2);
+
+      assertReused(cluster, homeNode, createRequest(shard, "second"));
+      assertThat(cluster.getChanges(shard)).isEmpty();
+    }
+  }
+
+  /** Returns the node that leads the home shard. */
+  private static int cutHomeLeader(BlockingCluster cluster) {
+    cluster.runFor(Duration.ofSeconds(2));
+    int homeNode = cluster.findLeader(HOME_SHARD).orElseThrow();
+    var _ =
+        cluster.cluster.network.cutReplication(
+            (senderId, receiverId) -> senderId == homeNode || receiverId == homeNode);
+    return homeNode;
+  }
+
+  private static int findShardLedElsewhere(BlockingCluster cluster, int nodeId) {
+    return IntStream.range(0, BlockingCluster.SHARD_COUNT)
+        .filter(shard -> cluster.findLeader(shard).orElseThrow() != nodeId)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static String findRequestId() {
+    return IntStream.iterate(0, number -> number + 1)
+        .mapToObj(number -> "pay-" + number)
+        .filter(
+            id -> {
+              RequestKey key = RequestKey.of("", id.getBytes(UTF_8));
+              return Math.floorMod(key.high() ^ key.low(), BlockingCluster.SHARD_COUNT)
+                  == HOME_SHARD;
+            })
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static WriteRequest createRequest(int shard, String label) {
+    return WriteRequest.newBuilder()
+        .setRequestId(REQUEST_ID)
+        .addMutations(Mutations.putVertex(findVertex(label, shard), Map.of()))
+        .build();
+  }
+
+  private static WriteResponse write(BlockingCluster cluster, int nodeId, WriteRequest request) {
+    return cluster.call(nodeId, request, WriteResponse.parser());
+  }
+
+  private static void assertReused(BlockingCluster cluster, int nodeId, WriteRequest request) {
+    assertThatThrownBy(() -> write(cluster, nodeId, request))
+        .hasMessageStartingWith("REQUEST_ID_REUSED");
+  }
+}
