@@ -18,6 +18,7 @@ import io.raftgraph.protocol.v1.Schema;
 import io.raftgraph.protocol.v1.SubgraphResponse;
 import io.raftgraph.protocol.v1.TraverseRequest;
 import io.raftgraph.protocol.v1.TraverseResponse;
+import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.testing.simulation.BlockingCluster;
 import io.raftgraph.testing.simulation.IndexedCluster;
 import java.time.Duration;
@@ -28,6 +29,7 @@ import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Named;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -87,6 +89,56 @@ final class IndexAgreementTest {
     assertThat(100 * indexAnswerCount / readCount).isGreaterThanOrEqualTo(minIndexPercent);
   }
 
+  /** The lists of two vertices have many leaves, and runs of equal timestamps across their ends. */
+  @Test
+  void bothPathsAgreeOnLongLists() {
+    RandomRequests random = new RandomRequests(1, true);
+    try (IndexedCluster indexed = new IndexedCluster(Map.of("query.forward_to_index", "false"))) {
+      indexed.applySchema(IndexSchemas.COMPLETE);
+      indexed.awaitReady();
+      List<VertexId> hubs = RandomRequests.VERTICES.subList(0, 2);
+      for (int batch = 0; batch < 6; batch++) {
+        List<Mutation> puts = new ArrayList<>();
+        for (int index = 0; index < 200; index++) {
+          GetRequest.EdgeId.Builder id = random.createEdgeId().toBuilder();
+          puts.add(
+              createPut(
+                  id.setSource(random.chooseOne(hubs)).setKey(batch + "-" + index).build(),
+                  random));
+        }
+        indexed.cluster.write(puts);
+      }
+      for (int read = 0; read < 300; read++) {
+        TraverseRequest.Builder traversal =
+            TraverseRequest.newBuilder()
+                .addStart(random.chooseOne(hubs))
+                .addSteps(random.createNestedStep().setLimit(random.chooseInteger(1, 300)))
+                .setResult(TraverseRequest.Result.EDGES);
+        if (random.chooseOneIn(2)) {
+          traversal
+              .setResult(TraverseRequest.Result.AGGREGATES)
+              .getAggregatesBuilder()
+              .addSum("amount");
+        }
+        compareResponses(indexed.cluster, traversal.build(), TraverseResponse.parser());
+      }
+    }
+    assertThat(indexAnswerCount).isGreaterThan(readCount * 3 / 4);
+  }
+
+  private static Mutation createPut(GetRequest.EdgeId id, RandomRequests random) {
+    PutEdge.Builder put =
+        PutEdge.newBuilder()
+            .setSource(id.getSource())
+            .setLabel(id.getLabel())
+            .setTarget(id.getTarget())
+            .setKey(id.getKey())
+            .setTimestampMs(random.chooseTimestampMs())
+            .addAllProperties(random.createProperties())
+            .setReplace(true);
+    return Mutation.newBuilder().setPutEdge(put).build();
+  }
+
   private void writeElements(BlockingCluster cluster, RandomRequests random) {
     cluster.write(List.of(Mutations.deleteVertex(random.chooseOne(RandomRequests.VERTICES))));
     for (int index = 0; index < RandomRequests.VERTICES.size(); index++) {
@@ -100,16 +152,7 @@ final class IndexAgreementTest {
     for (int index = 0; index < 35; index++) {
       GetRequest.EdgeId id = random.createEdgeId();
       edges.add(id);
-      PutEdge.Builder put =
-          PutEdge.newBuilder()
-              .setSource(id.getSource())
-              .setLabel(id.getLabel())
-              .setTarget(id.getTarget())
-              .setKey(id.getKey())
-              .setTimestampMs(random.chooseTimestampMs())
-              .addAllProperties(random.createProperties())
-              .setReplace(true);
-      cluster.write(List.of(Mutation.newBuilder().setPutEdge(put).build()));
+      cluster.write(List.of(createPut(id, random)));
     }
     // The edges of the deleted vertex are removed in the background.
     cluster.runFor(Duration.ofMillis(200));

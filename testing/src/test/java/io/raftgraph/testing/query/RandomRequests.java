@@ -112,6 +112,11 @@ final class RandomRequests {
   }
 
   Filter createFilter() {
+    if (favorsIndex && chooseOneIn(3)) {
+      Filter.Builder range = Filter.newBuilder().setProperty("amount");
+      runOneIn(2, () -> range.getLtBuilder().setIntegerValue(random.nextInt(7)));
+      return range.setGte(Value.newBuilder().setIntegerValue(random.nextInt(-3, 4))).build();
+    }
     Filter.Builder filter = Filter.newBuilder().setProperty(chooseOne(PROPERTY_NAMES));
     return (switch (random.nextInt(14)) {
           case 0 -> filter.setEq(createValue());

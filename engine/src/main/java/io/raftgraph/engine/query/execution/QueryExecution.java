@@ -231,7 +231,8 @@ public final class QueryExecution {
   }
 
   /**
-   * Takes over the steps that ran on the index. No later step sees an older state than they did.
+   * Takes over the steps that ran on the index. This execution must have started after them: the
+   * index has only saved writes, so a leader read then sees no older state than they did.
    */
   public void continueRead(PartialRead steps) {
     steps.responseFields().writeTo(getResponse());
@@ -239,7 +240,6 @@ public final class QueryExecution {
     budget.addExaminedEdges(steps.examinedEdgeCount());
     for (ShardRead read : steps.shardReads()) {
       addShardRead(read.getShard(), read.getAppliedIndex(), read.getLagEntries(), read.getLagMs());
-      observedIndexes.addIndex(read.getShard(), read.getAppliedIndex());
     }
     if (profiler != null && steps.profiler() != null) {
       profiler.addSamples(steps.profiler());

@@ -167,7 +167,11 @@ final class IndexReadRunner {
     }
     if (remainder == null) {
       counters.countAnswer();
-      read.context().respond(current.getResponse().array(), 0, current.getResponse().size());
+      read.respond(
+          current.getResponse().array(),
+          0,
+          current.getResponse().size(),
+          loop.getNode().getFailures());
     } else {
       counters.countPartialAnswer();
       runOnShards(read, remainder);

@@ -3,6 +3,7 @@ package io.raftgraph.engine.query.index;
 import io.raftgraph.engine.query.execution.QueryExecution;
 import io.raftgraph.engine.query.execution.QueryPlan;
 import io.raftgraph.engine.query.request.ReadOptions;
+import io.raftgraph.engine.runtime.NodeFailures;
 import io.raftgraph.engine.runtime.RequestContext;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.traversal.TimeWindow;
@@ -27,5 +28,14 @@ public record PlannedRead(
   public void accept(QueryExecution execution) {
     QueryPlan plan = query.getShardPlan();
     (windows.isEmpty() ? plan : plan.withWindows(windows)).start(execution, startIds);
+  }
+
+  /** As on the shards, an exception in the delivery does not halt the node. */
+  void respond(byte[] response, int offset, int length, NodeFailures failures) {
+    try {
+      context.respond(response, offset, length);
+    } catch (RuntimeException e) {
+      var _ = failures.recordFailure("a read", e);
+    }
   }
 }

@@ -71,7 +71,8 @@ public final class ReadForwarder {
 
     @Override
     protected void onReply(WireReader reply) {
-      read.context().respond(reply.array(), reply.position(), reply.remaining());
+      read.respond(
+          reply.array(), reply.position(), reply.remaining(), loop.getNode().getFailures());
     }
 
     @Override

@@ -7,10 +7,12 @@ import io.raftgraph.engine.query.execution.QueryProfiler;
 import io.raftgraph.engine.query.operator.Expansion;
 import io.raftgraph.graph.schema.IndexLayout;
 import io.raftgraph.graph.store.Slice;
+import io.raftgraph.graph.traversal.Aggregator;
 import io.raftgraph.graph.traversal.EdgeListReader;
 import io.raftgraph.graph.traversal.TimeOrders;
 import io.raftgraph.graph.traversal.TimeWindow;
 import io.raftgraph.index.IndexReader;
+import io.raftgraph.index.IndexedEdgeCursor;
 import io.raftgraph.protocol.v1.TraverseResponse;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.ArrayList;
@@ -119,6 +121,7 @@ public final class IndexSession {
   public IndexHop expand(
       IndexStep step, TimeWindow window, LongTable frontier, Expansion.Input input) {
     addProfileSample(frontier.size());
+    budget.addCost(frontier.size() * step.getOpenCost());
     if (frontier.size() > 1) {
       int count = collectVertices(frontier);
       for (IndexStep.EdgeList list : step.lists) {
@@ -146,7 +149,13 @@ public final class IndexSession {
     return new IndexHop(frontier, firstEdges);
   }
 
-  /** Starts to load the keys of the vertices in {@code table}. */
+  public void aggregateEdge(int edge, Aggregator aggregator, int group) {
+    IndexedEdgeCursor details = edges.getDetails(edge);
+    budget.addCost(aggregator.getValueCount() * (1L + details.getSearchCost()));
+    aggregator.addEdge(group, details);
+  }
+
+  /** Loads the keys of the vertices in {@code table}. */
   public void prefetchKeys(LongTable table) {
     int count = collectVertices(table);
     reader.prefetchKeys(prefetchedVertices, 0, count);
@@ -180,10 +189,6 @@ public final class IndexSession {
 
   /** Copies the vertices to {@link #prefetchedVertices}, and counts them. */
   private int collectVertices(LongTable table) {
-    // The cost of using them would end the read anyway.
-    if ((long) table.size() * WorkBudget.LOOKUP_COST > budget.getRemainingCost()) {
-      return 0;
-    }
     if (table.size() > prefetchedVertices.length) {
       prefetchedVertices = new int[2 * table.size()];
     }

@@ -145,6 +145,11 @@ public final class IndexStep {
     return window;
   }
 
+  /** Returns the cost of finding the lists of one vertex. */
+  long getOpenCost() {
+    return (long) WorkBudget.LOOKUP_COST * lists.length;
+  }
+
   boolean readsNeighbors() {
     return vertexFilter != null || !countConditions.isEmpty();
   }

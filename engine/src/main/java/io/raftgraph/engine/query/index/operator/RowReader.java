@@ -37,6 +37,7 @@ public final class RowReader {
       FallbackException.requireCovered(layout.findVertexLabel(vertices.getLabel(vertex)) != null);
       return false;
     }
+    budget.addCost(cursor.getSearchCost());
     FallbackException.requireCovered(selection == null || selection.isCovered(getLabel()));
     return true;
   }
@@ -47,6 +48,7 @@ public final class RowReader {
   }
 
   public boolean acceptsVertex(int vertex, RowSelection selection) {
+    budget.addCost(selection.getFilterCost());
     return findRow(vertex, selection)
         ? selection.acceptsRow(cursor, getLabel())
         : selection.acceptsRow(NO_PROPERTIES);

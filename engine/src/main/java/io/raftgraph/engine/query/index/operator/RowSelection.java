@@ -64,6 +64,10 @@ public final class RowSelection {
     return names.isEmpty() ? null : forNames(names, layout);
   }
 
+  int getFilterCost() {
+    return filter == null ? 0 : filter.getCost();
+  }
+
   boolean isCovered(IndexedLabel label) {
     return areLabelsCovered[label.getOrdinal()];
   }

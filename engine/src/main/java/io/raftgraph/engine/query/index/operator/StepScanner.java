@@ -55,13 +55,12 @@ final class StepScanner {
   }
 
   /**
-   * Returns a status of {@link EdgeListReader}.
+   * Returns a status of {@link EdgeListReader}. The caller adds {@link IndexStep#getOpenCost}.
    *
    * @param minRank the lowest rank of {@link TimeOrders} that matches
    */
   byte selectEdges(
       IndexStep step, int vertex, TimeWindow window, long minRank, boolean checksExistence) {
-    budget.addCost((long) WorkBudget.LOOKUP_COST * step.lists.length);
     session.getVertices().requireCoverage(vertex);
     if (step.share != null) {
       shareThreshold = computeThreshold(step.share, vertex);
@@ -187,8 +186,13 @@ final class StepScanner {
     int neighbor = cursor.neighbor();
     return !(list.excludesSelfLoops() && neighbor == vertex)
         && (step.neighborIds == null || allowedNeighbors.contains(neighbor))
-        && (step.share == null || step.share.definition().acceptsEdge(cursor, shareThreshold))
+        && (step.share == null || exceedsShare(step.share, cursor))
         && (step.neighborLabels.isEmpty() || hasLabel(neighbor, step.neighborLabels));
+  }
+
+  private boolean exceedsShare(IndexStep.ShareCondition share, IndexedEdgeCursor cursor) {
+    budget.addCost(1 + cursor.getSearchCost());
+    return share.definition().acceptsEdge(cursor, shareThreshold);
   }
 
   private boolean hasLabel(int vertex, Set<Slice> labels) {
@@ -221,7 +225,7 @@ final class StepScanner {
     }
     share.total().clear();
     for (int edge = firstEdge; edge < selected.size(); edge++) {
-      share.total().addEdge(0, edges.getDetails(edge));
+      session.aggregateEdge(edge, share.total(), 0);
     }
     selected.truncate(firstEdge);
     return share.definition().getThreshold(share.total());
@@ -232,6 +236,7 @@ final class StepScanner {
     if (nestedScanner == null) {
       nestedScanner = new StepScanner(session, session.getReader(), edges, budget);
     }
+    budget.addCost(step.getOpenCost());
     nestedScanner.prepareStep(step);
     return nestedScanner.selectEdges(step, vertex, step.getWindow(), TimeOrders.UNBOUNDED, false);
   }

@@ -17,7 +17,6 @@ import io.raftgraph.engine.query.traversal.TraversalPlan;
 import io.raftgraph.graph.schema.IndexLayout;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.traversal.Aggregator;
-import io.raftgraph.index.IndexedEdgeCursor;
 import io.raftgraph.protocol.v1.AggregateRequest;
 import io.raftgraph.protocol.v1.Aggregates;
 import io.raftgraph.protocol.v1.TraverseResponse;
@@ -93,7 +92,7 @@ final class IndexAggregation {
     /** {@code edgeNumber} is that of {@link EdgeSet}, or -1 if no edge repeats. */
     private void addToGroup(int group, int edge, int edgeNumber) {
       if (edgeNumber < 0 || groupEdges.add(((long) group << Integer.SIZE) | edgeNumber)) {
-        addEdge(session, edgeAggregator, group, edge);
+        session.aggregateEdge(edge, edgeAggregator, group);
       }
       int neighbor = edges.getNeighbor(edge);
       if (!aggregatesNeighbors || !groupNeighbors.add(((long) group << Integer.SIZE) | neighbor)) {
@@ -109,7 +108,7 @@ final class IndexAggregation {
         for (int own = neighborHop.getFirstEdge(index);
             own < neighborHop.getEndEdge(index);
             own++) {
-          addEdge(session, neighborEdgeAggregator, group, own);
+          session.aggregateEdge(own, neighborEdgeAggregator, group);
         }
       }
     }
@@ -224,7 +223,7 @@ final class IndexAggregation {
         groups.writeGroups();
       } else {
         for (int index = 0; index < lastEdges.size(); index++) {
-          addEdge(session, edgeAggregator, TOTAL_GROUP, lastEdges.getEdge(index));
+          session.aggregateEdge(lastEdges.getEdge(index), edgeAggregator, TOTAL_GROUP);
         }
         writeTotal(session.getResponse());
       }
@@ -234,12 +233,6 @@ final class IndexAggregation {
       vertexAggregator.clear();
       neighborEdgeAggregator.clear();
     }
-  }
-
-  private static void addEdge(IndexSession session, Aggregator aggregator, int group, int edge) {
-    IndexedEdgeCursor details = session.getEdges().getDetails(edge);
-    session.getBudget().addCost(aggregator.getValueCount() * (1L + details.getSearchCost()));
-    aggregator.addEdge(group, details);
   }
 
   private void writeTotal(WireWriter response) {
