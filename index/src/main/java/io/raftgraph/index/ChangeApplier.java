@@ -6,7 +6,6 @@ import static io.raftgraph.index.list.ListEditor.NO_RANK;
 import io.raftgraph.graph.log.ChangeView;
 import io.raftgraph.graph.schema.IndexedLabel;
 import io.raftgraph.graph.store.Slice;
-import io.raftgraph.index.dictionary.DictionaryCursor;
 import io.raftgraph.index.list.Columns;
 import io.raftgraph.index.list.EdgeBuffer;
 import io.raftgraph.index.list.ListCursor;
@@ -18,11 +17,11 @@ final class ChangeApplier {
   /** A list of at most this degree is scanned for an edge, and gets no identities. */
   private static final int MAX_SCANNED_DEGREE = 1024;
 
+  /** In the look-ups of an edge change, after its owner. */
+  private static final int NEIGHBOR_POSITION = 1;
+
   private final PartEditor editor;
   private final ListCursor cursor;
-
-  /** Of the owner and the neighbor. */
-  private final long[] hashes = new long[2];
 
   ChangeApplier(PartEditor editor, ListCursor cursor) {
     this.editor = editor;
@@ -43,7 +42,8 @@ final class ChangeApplier {
   }
 
   private void deleteRow(Slice id) {
-    int vertex = editor.findOwner(id, editor.hashOwner(id));
+    editor.setOwner(id, false);
+    int vertex = editor.findOwner();
     if (vertex != NO_VERTEX && editor.findSection(vertex, VertexRecords.ROW_SECTION) != 0) {
       editor.section.clear();
       editor.putSection(vertex, VertexRecords.ROW_SECTION);
@@ -54,13 +54,10 @@ final class ChangeApplier {
   private void applyEdgeChange(ChangeView change, IndexedLabel label) {
     PartStorage part = editor.getPart();
     boolean isPut = change.isPut();
-    hashes[0] = editor.hashOwner(change.getOwner());
-    hashes[1] = DictionaryCursor.hashVertex(change.getNeighbor());
-    editor.ids.prefetchLookups(hashes, hashes.length);
-    int owner =
-        isPut
-            ? editor.acquireOwner(change.getOwner(), hashes[0])
-            : editor.findOwner(change.getOwner(), hashes[0]);
+    editor.setOwner(change.getOwner(), isPut);
+    editor.lookups.addEncodedId(change.getNeighbor(), isPut);
+    editor.lookups.prefetchEntries();
+    int owner = isPut ? editor.acquireOwner() : editor.findOwner();
     if (owner == NO_VERTEX) {
       return;
     }
@@ -80,7 +77,7 @@ final class ChangeApplier {
 
     int neighbor;
     if (removedRank == NO_RANK) {
-      neighbor = editor.ids.acquireVertex(change.getNeighbor(), hashes[1]);
+      neighbor = editor.lookups.acquireVertex(NEIGHBOR_POSITION);
       part.halfCount++;
     } else {
       cursor.moveTo(removedRank);
@@ -115,7 +112,7 @@ final class ChangeApplier {
 
   /** Returns the rank of the edge of {@code change}, which has another timestamp, or NO_RANK. */
   private int findMovedEdge(ChangeView change, int owner, int sectionId, long list) {
-    int neighbor = editor.ids.findVertex(change.getNeighbor(), hashes[1]);
+    int neighbor = editor.lookups.findVertex(NEIGHBOR_POSITION);
     if (neighbor == NO_VERTEX) {
       return NO_RANK;
     }

@@ -7,6 +7,7 @@ import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.store.VertexIds;
 import io.raftgraph.index.dictionary.DictionaryCursor;
 import io.raftgraph.index.dictionary.VertexDictionary;
+import io.raftgraph.index.dictionary.VertexLookups;
 import io.raftgraph.index.memory.Epochs;
 import io.raftgraph.index.memory.PageTable;
 import io.raftgraph.index.memory.References;
@@ -31,6 +32,7 @@ public final class IndexReader implements AutoCloseable {
   private final VertexDictionary dictionary;
   private final int scope;
   private final Epochs.Guard guard;
+  private final VertexLookups lookups;
 
   /** By shard. */
   private final @Nullable PartState[] states;
@@ -46,6 +48,7 @@ public final class IndexReader implements AutoCloseable {
     this.scope = scope;
     dictionary = index.dictionary;
     ids = new DictionaryCursor(dictionary);
+    lookups = new VertexLookups(dictionary);
     guard = index.epochs.createGuard(scope);
     states = new PartState[index.getShardCount()];
   }
@@ -96,7 +99,8 @@ public final class IndexReader implements AutoCloseable {
     if (scope != Epochs.ALL_SCOPES) {
       throw new IllegalStateException("a reader of one shard cannot find vertices");
     }
-    return ids.findVertex(encodedId, DictionaryCursor.hashVertex(encodedId));
+    lookups.clear().addEncodedId(encodedId, false);
+    return lookups.findVertex(0);
   }
 
   /**

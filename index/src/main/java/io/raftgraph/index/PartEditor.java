@@ -12,6 +12,7 @@ import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.store.VertexIds;
 import io.raftgraph.index.dictionary.DictionaryCursor;
 import io.raftgraph.index.dictionary.VertexDictionary;
+import io.raftgraph.index.dictionary.VertexLookups;
 import io.raftgraph.index.list.EdgeBuffer;
 import io.raftgraph.index.list.IdentityTable;
 import io.raftgraph.index.list.ListCursor;
@@ -20,7 +21,6 @@ import io.raftgraph.index.list.ListFormat;
 import io.raftgraph.index.memory.Epochs;
 import io.raftgraph.index.record.StoredProperties;
 import io.raftgraph.index.record.VertexRecords;
-import io.raftgraph.protocol.ShardRouting;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +38,7 @@ final class PartEditor implements AutoCloseable {
 
   final IndexLayout layout;
   final DictionaryCursor ids;
+  final VertexLookups lookups;
   final ListCursor cursor = new ListCursor();
   final EdgeBuffer inserted = new EdgeBuffer();
   final ListEditor lists =
@@ -47,7 +48,6 @@ final class PartEditor implements AutoCloseable {
   /** The content for {@link #putSection}. */
   final WireWriter section = new WireWriter();
 
-  private final int shardCount;
   private final Epochs.Guard guard;
   private final VertexDictionary dictionary;
   private final ChangeApplier applier;
@@ -58,11 +58,11 @@ final class PartEditor implements AutoCloseable {
   private @Nullable PartStorage part;
 
   PartEditor(TraversalIndex index) {
-    shardCount = index.getShardCount();
     layout = index.getLayout();
     guard = index.epochs.createGuard(Epochs.DICTIONARY_SCOPE);
     dictionary = index.dictionary;
     ids = new DictionaryCursor(dictionary);
+    lookups = new VertexLookups(dictionary);
     applier = new ChangeApplier(this, cursor);
   }
 
@@ -87,30 +87,28 @@ final class PartEditor implements AutoCloseable {
     applier.applyChange(change);
   }
 
-  /** Returns the hash of {@code owner}, which must belong to this shard. */
-  long hashOwner(Slice owner) {
-    long hash = DictionaryCursor.hashVertex(owner);
-    int ownerShard = ShardRouting.getShard(hash, shardCount);
-    if (ownerShard != getPart().shard) {
+  /** Makes a vertex of this shard the first and only one of {@link #lookups}. */
+  void setOwner(Slice owner, boolean mayBeAcquired) {
+    lookups.clear().addEncodedId(owner, mayBeAcquired);
+    if (lookups.getShard(0) != getPart().shard) {
       throw new IllegalArgumentException(
           "a vertex of shard %d was given to the part of shard %d"
-              .formatted(ownerShard, getPart().shard));
+              .formatted(lookups.getShard(0), getPart().shard));
     }
-    return hash;
   }
 
-  /** Returns the id of a vertex that has a head in this part, or {@code NO_VERTEX}. */
-  int findOwner(Slice owner, long hash) {
-    int vertex = ids.findVertex(owner, hash);
+  /** Returns the id of the owner if it has a head in this part, or {@code NO_VERTEX}. */
+  int findOwner() {
+    int vertex = lookups.findVertex(0);
     return vertex != NO_VERTEX && getPart().records.hasHead(dictionary.getIndex(vertex))
         ? vertex
         : NO_VERTEX;
   }
 
-  /** Returns the id of a vertex for which the caller then puts a non-empty section. */
-  int acquireOwner(Slice owner, long hash) {
-    int vertex = findOwner(owner, hash);
-    return vertex == NO_VERTEX ? ids.acquireVertex(owner, hash) : vertex;
+  /** Returns the id of the owner, for which the caller then puts a non-empty section. */
+  int acquireOwner() {
+    int vertex = findOwner();
+    return vertex == NO_VERTEX ? lookups.acquireVertex(0) : vertex;
   }
 
   /** Returns the address of the latest content of a section, or 0. */
@@ -166,11 +164,13 @@ final class PartEditor implements AutoCloseable {
     }
   }
 
-  /** Stores {@link #section} as the row of {@code id}. */
-  void putRow(Slice id) {
-    int vertex = acquireOwner(id, hashOwner(id));
+  /** Stores {@link #section} as the row of {@code id}, and returns the vertex. */
+  int putRow(Slice id) {
+    setOwner(id, true);
+    int vertex = acquireOwner();
     getPart().rowCount += findSection(vertex, VertexRecords.ROW_SECTION) == 0 ? 1 : 0;
     putSection(vertex, VertexRecords.ROW_SECTION);
+    return vertex;
   }
 
   /**
@@ -197,6 +197,7 @@ final class PartEditor implements AutoCloseable {
     inserted.clearBuffers();
     lists.clearBuffers();
     ids.clearBuffers();
+    lookups.clearBuffers();
     cursor.clearBuffers();
     Arrays.fill(section.array(), (byte) 0);
   }

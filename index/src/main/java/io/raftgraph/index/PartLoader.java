@@ -1,16 +1,17 @@
 package io.raftgraph.index;
 
+import static io.raftgraph.index.dictionary.VertexDictionary.NO_VERTEX;
+
 import io.raftgraph.graph.schema.IndexedLabel;
 import io.raftgraph.graph.store.EdgeDirection;
 import io.raftgraph.graph.store.Slice;
-import io.raftgraph.index.dictionary.DictionaryCursor;
+import io.raftgraph.index.dictionary.VertexLookups;
 import io.raftgraph.index.list.Columns;
 import io.raftgraph.index.list.EdgeBuffer;
 import io.raftgraph.index.list.ListBuilder;
 import io.raftgraph.index.record.VertexRecords;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,16 +31,17 @@ public final class PartLoader {
   private EdgeDirection direction = EdgeDirection.OUT;
   private long lastTimestampMs;
 
+  /** The id of {@link #owner}, once it has a head. */
+  private int ownerVertex = NO_VERTEX;
+
   // The edges of the next leaf, whose neighbors are looked up together.
   private final EdgeBuffer edges = new EdgeBuffer();
-  private final WireWriter neighborIds = new WireWriter();
-  private final WireReader neighborInput = new WireReader();
-  private final Slice neighborId = new Slice();
-  private long[] hashes = new long[Byte.SIZE];
+  private final VertexLookups neighbors;
 
   public PartLoader(PartWriter part) {
     this.part = part;
     storage = part.storage;
+    neighbors = new VertexLookups(part.index.dictionary);
     builder = new ListBuilder(storage.records.getArena());
     part.beginLoad(this);
   }
@@ -55,6 +57,7 @@ public final class PartLoader {
     }
   }
 
+  @SuppressWarnings("ReferenceEquality")
   public void addEdge(
       Slice ownerId,
       EdgeDirection edgeDirection,
@@ -66,7 +69,11 @@ public final class PartLoader {
       Slice properties) {
     IndexedLabel edgeLabel = part.index.getLayout().findEdgeLabel(labelName);
     if (edgeLabel != null && edgeLabel.hasDirection(edgeDirection)) {
-      prepareEdge(ownerId, edgeLabel, edgeDirection, neighbor, timestampMs);
+      if (edgeLabel != label || edgeDirection != direction || !ownerId.equals(owner)) {
+        beginList(ownerId, edgeLabel, edgeDirection);
+      }
+      prepareEdge(timestampMs);
+      neighbors.addEncodedId(neighbor, true);
       part.index.getEditor().encodeEdge(edgeLabel, key, timestampMs, version, properties, edges);
     }
   }
@@ -76,19 +83,33 @@ public final class PartLoader {
     finishList();
     try (PartEditor editor = part.beginEdit()) {
       storedRow.writeTo(editor.section.clear());
-      editor.putRow(id);
+      moveToOwner(id);
+      ownerVertex = editor.putRow(id);
     }
   }
 
-  /** Reads and adds what {@link IndexedEdgeCursor#writeStoredEdge} wrote for an equal layout. */
+  /** Opens a list for {@link #addStoredEdge}. */
+  public void beginList(Slice ownerId, IndexedLabel edgeLabel, EdgeDirection edgeDirection) {
+    finishList();
+    moveToOwner(ownerId);
+    label = edgeLabel;
+    direction = edgeDirection;
+    lastTimestampMs = Long.MAX_VALUE;
+    edges.reset(VertexRecords.getColumnCount(edgeLabel));
+  }
+
+  /**
+   * Reads what {@link IndexedEdgeCursor#writeStoredEdge} wrote for an equal layout, and appends it
+   * to the open list. {@link IndexReader#writeStoredKey} wrote {@code neighborKey}.
+   */
   public void addStoredEdge(
-      Slice ownerId,
-      EdgeDirection edgeDirection,
-      IndexedLabel edgeLabel,
-      Slice neighbor,
+      int neighborShard,
+      Slice neighborLabel,
+      Slice neighborKey,
       long timestampMs,
       WireReader input) {
-    prepareEdge(ownerId, edgeLabel, edgeDirection, neighbor, timestampMs);
+    prepareEdge(timestampMs);
+    neighbors.addStoredKey(neighborShard, neighborLabel, neighborKey);
     WireWriter tail = edges.beginEdge(timestampMs);
     for (int column = Columns.EMPTY_MASK; column < edges.getColumnCount(); column++) {
       edges.setValue(edges.getEdgeCount() - 1, column, input.readVarint());
@@ -106,48 +127,36 @@ public final class PartLoader {
     }
   }
 
-  @SuppressWarnings("ReferenceEquality")
-  private void prepareEdge(
-      Slice ownerId,
-      IndexedLabel edgeLabel,
-      EdgeDirection edgeDirection,
-      Slice neighbor,
-      long timestampMs) {
-    if (edgeLabel != label || edgeDirection != direction || !ownerId.equals(owner)) {
-      finishList();
+  private void moveToOwner(Slice ownerId) {
+    if (!ownerId.equals(owner)) {
       ownerId.writeTo(ownerBuffer.clear());
       owner.wrap(ownerBuffer);
-      label = edgeLabel;
-      direction = edgeDirection;
-      edges.reset(VertexRecords.getColumnCount(edgeLabel));
-    } else if (timestampMs > lastTimestampMs) {
+      ownerVertex = NO_VERTEX;
+    }
+  }
+
+  private void prepareEdge(long timestampMs) {
+    if (timestampMs > lastTimestampMs) {
       throw new IllegalArgumentException("the edges of a list must be loaded newest first");
-    } else if (ListBuilder.fillsLeaf(edges)) {
+    }
+    lastTimestampMs = timestampMs;
+    if (ListBuilder.fillsLeaf(edges)) {
       checkOpen();
-      acquireNeighbors();
+      try (PartEditor _ = part.beginEdit()) {
+        acquireNeighbors();
+      }
       builder.addEdges(edges);
       edges.reset(edges.getColumnCount());
     }
-    lastTimestampMs = timestampMs;
-    if (edges.getEdgeCount() == hashes.length) {
-      hashes = Arrays.copyOf(hashes, 2 * hashes.length);
-    }
-    hashes[edges.getEdgeCount()] = DictionaryCursor.hashVertex(neighbor);
-    neighbor.writeDelimited(neighborIds);
   }
 
   private void acquireNeighbors() {
-    try (PartEditor editor = part.beginEdit()) {
-      editor.ids.prefetchLookups(hashes, edges.getEdgeCount());
-      neighborInput.wrap(neighborIds.array(), 0, neighborIds.size());
-      for (int index = 0; index < edges.getEdgeCount(); index++) {
-        neighborId.readDelimited(neighborInput);
-        edges.setValue(
-            index, Columns.NEIGHBOR, editor.ids.acquireVertex(neighborId, hashes[index]));
-      }
+    neighbors.prefetchEntries();
+    for (int index = 0; index < edges.getEdgeCount(); index++) {
+      edges.setValue(index, Columns.NEIGHBOR, neighbors.acquireVertex(index));
     }
     storage.halfCount += edges.getEdgeCount();
-    neighborIds.clear();
+    neighbors.clear();
   }
 
   private void finishList() {
@@ -157,14 +166,20 @@ public final class PartLoader {
     }
     int sectionId = VertexRecords.getListSection(label, direction);
     label = null;
-    acquireNeighbors();
     try (PartEditor editor = part.beginEdit()) {
+      acquireNeighbors();
       builder.finishList(edges, editor.section.clear());
-      int vertex = editor.acquireOwner(owner, editor.hashOwner(owner));
-      if (editor.findSection(vertex, sectionId) != 0) {
+      if (editor.section.size() == 0) {
+        return;
+      }
+      if (ownerVertex == NO_VERTEX) {
+        editor.setOwner(owner, true);
+        ownerVertex = editor.acquireOwner();
+      }
+      if (editor.findSection(ownerVertex, sectionId) != 0) {
         throw new IllegalArgumentException("the edges of a list must be loaded consecutively");
       }
-      editor.putList(vertex, sectionId);
+      editor.putList(ownerVertex, sectionId);
     }
   }
 

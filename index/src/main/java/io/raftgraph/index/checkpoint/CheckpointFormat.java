@@ -10,7 +10,9 @@ package io.raftgraph.index.checkpoint;
  *               appliedIndex:i64 delimited metadata
  * other block = record*, of which the file's last is the only END
  * record  = OWNER vertex | ROW delimited stored row | LIST ordinal of the label:u8 isIn:u8
- *         | EDGE previous timestamp minus this one:varint, neighbor vertex, stored edge | END
+ *         | EDGE previous timestamp minus this one:varint, neighbor's shard:varint vertex,
+ *           stored edge
+ *         | END
  * vertex  = number of the label:varint, delimited label if the number is new, stored key
  * </pre>
  *

@@ -1,6 +1,5 @@
 package io.raftgraph.index.checkpoint;
 
-import static java.util.Objects.requireNonNull;
 
 import io.raftgraph.graph.schema.IndexLayout;
 import io.raftgraph.graph.schema.IndexedLabel;
@@ -43,14 +42,10 @@ public final class CheckpointLoader implements AutoCloseable {
   private final List<Slice> vertexLabels = new ArrayList<>();
   private final WireWriter keyBuffer = new WireWriter();
   private final WireWriter ownerBuffer = new WireWriter();
-  private final WireWriter neighborBuffer = new WireWriter();
   private final Slice owner = new Slice();
-  private final Slice neighbor = new Slice();
   private final Slice bytes = new Slice();
 
   private @Nullable PartLoader loader;
-  private @Nullable IndexedLabel edgeLabel;
-  private EdgeDirection direction = EdgeDirection.OUT;
   private long timestampMs;
   private boolean isComplete;
 
@@ -131,16 +126,20 @@ public final class CheckpointLoader implements AutoCloseable {
     switch (kind) {
       case CheckpointFormat.EDGE -> {
         timestampMs -= input.readVarint();
-        readVertex(neighborBuffer, neighbor);
-        target.addStoredEdge(
-            owner, direction, requireNonNull(edgeLabel), neighbor, timestampMs, input);
+        int neighborShard = input.readVarint32();
+        target.addStoredEdge(neighborShard, readLabel(), readStoredKey(), timestampMs, input);
       }
       case CheckpointFormat.LIST -> {
-        edgeLabel = layout.getEdgeLabels().get(input.readByte());
-        direction = input.readBoolean() ? EdgeDirection.IN : EdgeDirection.OUT;
+        IndexedLabel label = layout.getEdgeLabels().get(input.readByte());
+        target.beginList(owner, label, input.readBoolean() ? EdgeDirection.IN : EdgeDirection.OUT);
         timestampMs = 0;
       }
-      case CheckpointFormat.OWNER -> readVertex(ownerBuffer, owner);
+      case CheckpointFormat.OWNER -> {
+        Slice label = readLabel();
+        Slice key = KeyCodec.decodeKey(input.array(), readStoredKey().offset(), keyBuffer, bytes);
+        VertexIds.write(label, key, ownerBuffer.clear());
+        owner.wrap(ownerBuffer);
+      }
       case CheckpointFormat.ROW -> target.addStoredRow(owner, bytes.readDelimited(input));
       case CheckpointFormat.END -> {
         target.finish();
@@ -150,14 +149,16 @@ public final class CheckpointLoader implements AutoCloseable {
     }
   }
 
-  private void readVertex(WireWriter buffer, Slice result) {
+  private Slice readLabel() {
     int labelNumber = input.readVarint32();
     if (labelNumber == vertexLabels.size()) {
       vertexLabels.add(Slice.of(input.readBytes()));
     }
-    int offset = input.skip(KeyCodec.skipKey(input.array(), input.position()) - input.position());
-    Slice key = KeyCodec.decodeKey(input.array(), offset, keyBuffer, bytes);
-    VertexIds.write(vertexLabels.get(labelNumber), key, buffer.clear());
-    result.wrap(buffer);
+    return vertexLabels.get(labelNumber);
+  }
+
+  private Slice readStoredKey() {
+    int length = KeyCodec.skipKey(input.array(), input.position()) - input.position();
+    return bytes.wrap(input.array(), input.skip(length), length);
   }
 }

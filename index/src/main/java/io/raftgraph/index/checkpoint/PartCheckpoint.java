@@ -149,6 +149,7 @@ public final class PartCheckpoint implements AutoCloseable {
     edges.next();
     block.writeByte(CheckpointFormat.EDGE).writeVarint(previousTimestampMs - edges.timestampMs());
     previousTimestampMs = edges.timestampMs();
+    block.writeVarint(reader.getShard(edges.neighbor()));
     writeVertex(edges.neighbor());
     edges.writeStoredEdge(block);
   }

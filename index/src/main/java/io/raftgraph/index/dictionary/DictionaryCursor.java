@@ -1,6 +1,5 @@
 package io.raftgraph.index.dictionary;
 
-import static io.raftgraph.index.dictionary.VertexDictionary.NO_VERTEX;
 
 import io.raftgraph.graph.store.KeyCodec;
 import io.raftgraph.graph.store.ShortRanges;
@@ -8,16 +7,14 @@ import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.store.Varints;
 import io.raftgraph.graph.store.VertexIds;
 import io.raftgraph.index.memory.NativeBytes;
-import io.raftgraph.protocol.ShardRouting;
 import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.Arrays;
 import org.agrona.UnsafeApi;
 
 /**
- * One thread's access to a {@link VertexDictionary}. Methods that take an encoded id or a hash, and
- * {@link #releaseVertex}, need an entered guard of the dictionary's scope. A returned slice is
- * valid until the next call.
+ * Reads the labels and keys of a {@link VertexDictionary} for one thread. A returned slice is valid
+ * until the next call.
  *
  * <pre>
  * stored id = label symbol:u8, delimited label if it has no symbol, key as in {@link KeyCodec}
@@ -51,56 +48,13 @@ public final class DictionaryCursor {
     slotPages = new long[dictionary.shards.length][0];
   }
 
-  public static long hashVertex(Slice encodedId) {
-    return ShardRouting.hashVertex(encodedId.array(), encodedId.offset(), encodedId.length());
-  }
-
-  /** Returns the id of the vertex, or {@link VertexDictionary#NO_VERTEX}. */
-  public int findVertex(Slice encodedId, long hash) {
-    int shard = getShard(hash);
-    encodeStoredId(encodedId, false);
-    int index = dictionary.shards[shard].findIndex((int) hash, storedId);
-    return index == DictionaryShard.ABSENT ? NO_VERTEX : dictionary.getVertex(shard, index);
-  }
-
-  /** Adds a reference to the vertex, and returns its id. */
-  public int acquireVertex(Slice encodedId, long hash) {
-    int shard = getShard(hash);
-    encodeStoredId(encodedId, true);
-    int index = dictionary.shards[shard].acquireIndex((int) hash, storedId);
-    dictionary.checkIdSupply(dictionary.shards[shard]);
-    return dictionary.getVertex(shard, index);
-  }
-
-  /** Removes a reference that no reader can use any more. */
+  /** Removes a reference that no reader can use any more. Needs an entered guard. */
   public void releaseVertex(int vertex) {
     DictionaryShard shard = dictionary.shards[dictionary.getShard(vertex)];
     if (shard.releaseIndex(dictionary.getIndex(vertex))) {
-      shard.removeIfUnused(dictionary.getIndex(vertex), (int) hashVertex(getEncodedId(vertex)));
+      KeySlots.readStoredId(getSlotAddress(vertex), storedId);
+      shard.removeIfUnused(dictionary.getIndex(vertex), id.wrap(storedId).hashCode());
     }
-  }
-
-  /** Loads the table entries of {@code count} hashes, and then their slots. */
-  public void prefetchLookups(long[] hashes, int count) {
-    int sum = 0;
-    for (int index = 0; index < count; index++) {
-      sum += dictionary.shards[getShard(hashes[index])].loadHomeEntry((int) hashes[index]);
-    }
-    loadedSum += sum;
-    for (int index = 0; index < count; index++) {
-      int vertex = guessVertex(hashes[index]);
-      if (vertex != NO_VERTEX) {
-        prefetchKey(vertex);
-      }
-    }
-  }
-
-  /** Returns what {@link #findVertex} probably returns, without reading the vertex's slot. */
-  private int guessVertex(long hash) {
-    int index = dictionary.shards[getShard(hash)].guessIndex((int) hash);
-    return index == DictionaryShard.ABSENT
-        ? NO_VERTEX
-        : dictionary.getVertex(getShard(hash), index);
   }
 
   public void prefetchKey(int vertex) {
@@ -169,10 +123,6 @@ public final class DictionaryCursor {
     key.wrap(storedId);
   }
 
-  private int getShard(long hash) {
-    return ShardRouting.getShard(hash, dictionary.shards.length);
-  }
-
   private long getSlotAddress(int vertex) {
     int shard = dictionary.getShard(vertex);
     int index = dictionary.getIndex(vertex);
@@ -182,26 +132,6 @@ public final class DictionaryCursor {
       slotPages[shard] = pages;
     }
     return KeySlots.getAddress(pages, index);
-  }
-
-  private void encodeStoredId(Slice encodedId, boolean internsLabel) {
-    int symbol = dictionary.labels.findSymbol(VertexIds.getLabel(encodedId, label));
-    if (symbol == LabelTable.INLINE_SYMBOL && internsLabel) {
-      symbol = dictionary.labels.internLabel(label);
-    }
-    storedId.clear().writeByte(symbol);
-    if (symbol == LabelTable.INLINE_SYMBOL) {
-      label.writeDelimited(storedId);
-    }
-    KeyCodec.encodeKey(VertexIds.getKey(encodedId, key), storedId);
-    int size = storedId.size();
-    if (size < KeySlots.INLINE_BYTES) {
-      storedId.reserve(KeySlots.SLOT_BYTES);
-      for (int offset = size; offset < KeySlots.INLINE_BYTES; offset += Long.BYTES) {
-        ShortRanges.setLong(storedId.array(), offset, 0);
-      }
-      storedId.truncate(KeySlots.INLINE_BYTES);
-    }
   }
 
   private void readStoredId(int vertex) {

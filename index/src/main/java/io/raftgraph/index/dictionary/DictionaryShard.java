@@ -2,9 +2,9 @@ package io.raftgraph.index.dictionary;
 
 import static io.raftgraph.index.memory.PageTable.WORDS_PER_PAGE;
 
+import io.raftgraph.graph.store.Slice;
 import io.raftgraph.index.memory.MemoryAccount;
 import io.raftgraph.index.memory.PageTable;
-import io.raftgraph.protocol.wire.WireWriter;
 import java.util.function.Consumer;
 import org.agrona.UnsafeApi;
 
@@ -53,7 +53,7 @@ final class DictionaryShard {
   }
 
   /** Returns the index of {@code storedId}, or {@link #ABSENT}. */
-  int findIndex(int hash, WireWriter storedId) {
+  int findIndex(int hash, Slice storedId) {
     long[] pages = tablePages;
     if (pages.length == 0) {
       return ABSENT;
@@ -71,12 +71,10 @@ final class DictionaryShard {
     }
   }
 
-  /** Loads the first entry that a look-up of {@code hash} reads. */
-  int loadHomeEntry(int hash) {
+  /** Returns the address of the first entry that a look-up of {@code hash} reads, or 0. */
+  long findHomeAddress(int hash) {
     long[] pages = tablePages;
-    return pages.length == 0
-        ? 0
-        : UnsafeApi.getInt(PageTable.getWordAddress(pages, getHome(pages, hash)));
+    return pages.length == 0 ? 0 : PageTable.getWordAddress(pages, getHome(pages, hash));
   }
 
   /** Returns the first index with {@code hash}, or {@link #ABSENT}, without reading its slot. */
@@ -94,7 +92,7 @@ final class DictionaryShard {
   }
 
   /** Adds a reference to {@code storedId}, which may be new, and returns its index. */
-  int acquireIndex(int hash, WireWriter storedId) {
+  int acquireIndex(int hash, Slice storedId) {
     int index = findIndex(hash, storedId);
     return index != ABSENT && tryAddReference(index) ? index : acquireWithLock(hash, storedId);
   }
@@ -141,7 +139,7 @@ final class DictionaryShard {
     }
   }
 
-  private synchronized int acquireWithLock(int hash, WireWriter storedId) {
+  private synchronized int acquireWithLock(int hash, Slice storedId) {
     int index = findIndex(hash, storedId);
     if (index != ABSENT && tryAddReference(index)) {
       return index;

@@ -1,6 +1,7 @@
 package io.raftgraph.index.dictionary;
 
 import io.raftgraph.graph.store.ShortRanges;
+import io.raftgraph.graph.store.Slice;
 import io.raftgraph.index.memory.MemoryAccount;
 import io.raftgraph.index.memory.NativeBytes;
 import io.raftgraph.index.memory.ObjectArena;
@@ -64,20 +65,22 @@ final class KeySlots {
   }
 
   /** {@code storedId} is padded like a slot. */
-  boolean hasStoredId(int index, WireWriter storedId) {
+  boolean hasStoredId(int index, Slice storedId) {
     long slot = getAddress(index);
     byte[] bytes = storedId.array();
-    if (storedId.size() == INLINE_BYTES) {
-      return UnsafeApi.getLong(slot) == ShortRanges.getLong(bytes, 0)
-          && UnsafeApi.getLong(slot + Long.BYTES) == ShortRanges.getLong(bytes, Long.BYTES)
-          && UnsafeApi.getInt(slot + 2 * Long.BYTES) == ShortRanges.getInt(bytes, 2 * Long.BYTES);
+    int start = storedId.offset();
+    if (storedId.length() == INLINE_BYTES) {
+      return UnsafeApi.getLong(slot) == ShortRanges.getLong(bytes, start)
+          && UnsafeApi.getLong(slot + Long.BYTES) == ShortRanges.getLong(bytes, start + Long.BYTES)
+          && UnsafeApi.getInt(slot + 2 * Long.BYTES)
+              == ShortRanges.getInt(bytes, start + 2 * Long.BYTES);
     }
-    if (!hasOverflow(slot) || UnsafeApi.getInt(slot + LENGTH_OFFSET) != storedId.size()) {
+    if (!hasOverflow(slot) || UnsafeApi.getInt(slot + LENGTH_OFFSET) != storedId.length()) {
       return false;
     }
     long content = getOverflowAddress(slot);
-    for (int offset = 0; offset < storedId.size(); offset++) {
-      if (UnsafeApi.getByte(content + offset) != bytes[offset]) {
+    for (int offset = 0; offset < storedId.length(); offset++) {
+      if (UnsafeApi.getByte(content + offset) != bytes[start + offset]) {
         return false;
       }
     }
@@ -97,10 +100,11 @@ final class KeySlots {
     for (int offset = 0; offset < SLOT_BYTES; offset += Long.BYTES) {
       ShortRanges.setLong(target, offset, UnsafeApi.getLong(slot + offset));
     }
+    output.truncate(INLINE_BYTES);
   }
 
   /** Returns the index of a new slot with the count 1. */
-  int addSlot(WireWriter storedId) {
+  int addSlot(Slice storedId) {
     int index = firstFreeIndex;
     if (index != NO_INDEX) {
       firstFreeIndex = UnsafeApi.getInt(getAddress(index));
@@ -111,12 +115,14 @@ final class KeySlots {
       pages.ensurePageCount(index / SLOTS_PER_PAGE + 1);
     }
     long slot = getAddress(index);
-    if (storedId.size() == INLINE_BYTES) {
-      NativeBytes.copyFromArray(storedId.array(), 0, INLINE_BYTES, slot);
+    if (storedId.length() == INLINE_BYTES) {
+      NativeBytes.copyFromArray(storedId.array(), storedId.offset(), INLINE_BYTES, slot);
     } else {
       UnsafeApi.putInt(slot, Byte.toUnsignedInt(OVERFLOW_MARKER));
-      UnsafeApi.putInt(slot + LENGTH_OFFSET, storedId.size());
-      UnsafeApi.putLong(slot + REFERENCE_OFFSET, longIds.storeObject(storedId));
+      UnsafeApi.putInt(slot + LENGTH_OFFSET, storedId.length());
+      UnsafeApi.putLong(slot + REFERENCE_OFFSET, longIds.allocateObject(storedId.length()));
+      NativeBytes.copyFromArray(
+          storedId.array(), storedId.offset(), storedId.length(), getOverflowAddress(slot));
     }
     UnsafeApi.putIntRelease(null, slot + INLINE_BYTES, 1);
     return index;

@@ -10,7 +10,7 @@ import java.util.concurrent.locks.ReentrantLock;
 /**
  * Gives each vertex that a record or an edge half names a dense id: its index within its shard,
  * followed by the bits of the shard. Ids are reference-counted, and reused. Thread-safe; each
- * thread looks up ids with a {@link DictionaryCursor}.
+ * thread looks up ids with a {@link VertexLookups}.
  */
 public final class VertexDictionary {
   public static final int NO_VERTEX = -1;
