@@ -1,6 +1,5 @@
 package io.raftgraph.index.checkpoint;
 
-
 import io.raftgraph.graph.schema.IndexLayout;
 import io.raftgraph.graph.schema.IndexedLabel;
 import io.raftgraph.graph.store.EdgeDirection;

@@ -1,6 +1,5 @@
 package io.raftgraph.index.dictionary;
 
-
 import io.raftgraph.graph.store.KeyCodec;
 import io.raftgraph.graph.store.ShortRanges;
 import io.raftgraph.graph.store.Slice;
