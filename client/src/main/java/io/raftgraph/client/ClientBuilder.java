@@ -68,8 +68,8 @@ public final class ClientBuilder {
   }
 
   /**
-   * Sets whether nodes send results in a compact encoding, which the client decodes. It more than
-   * halves their bytes; see journal/compact-checks.md. Default: true.
+   * Sets whether index nodes send results in a compact encoding, which the client decodes. It more
+   * than halves their bytes; see journal/compact-checks.md. Default: true.
    */
   public ClientBuilder setCompactResults(boolean acceptsCompactResults) {
     this.acceptsCompactResults = acceptsCompactResults;

@@ -124,10 +124,15 @@ final class BatchWorker {
     addResult(id, BatchResult.ERROR_FIELD_NUMBER, encoded, 0, encoded.length);
   }
 
+  /**
+   * Only an index node compacts its responses. It saves network bandwidth at a small cost in CPU,
+   * and without an index all nodes share that traffic.
+   */
   private void addResponse(long id, int fieldNumber, byte[] bytes, int offset, int length) {
     if (options.acceptsCompactResults()
         && length >= MIN_COMPACTED_BYTES
-        && length <= CompactEncoder.MAX_INPUT_BYTES) {
+        && length <= CompactEncoder.MAX_INPUT_BYTES
+        && loop.getEngineLoop().getNode().getIndexNodes().isOwnIndexReady()) {
       CompactEncoder encoder = ENCODERS.get();
       int compactLength = encoder.encode(bytes, offset, length);
       if (compactLength < length) {
