@@ -47,7 +47,7 @@ One longer run of `67d6f098` on three one-core nodes, on a shared machine at a l
 
 ## Choices that were not measured
 
-- **The Java client splits a `MultiRead`** into batch calls. They already share messages, and each keeps its own routing, hedging and
+- **The Java client splits a `MultiRead`** into batch calls, unless [an index covers it](compact-checks.md). They already share messages, and each keeps its own routing, hedging and
   retries. One call would need a second retry mechanism for its failed reads.
 - **Smaller responses are selected by the caller.** Dropping repeated labels or `shards` by default would break existing programs, and a second
   response format would have to be written by every operator. `response_fields` is one pass over the bytes. It saves a third of the protobuf
