@@ -76,7 +76,7 @@ final class FormatDescription {
     SchemaSamples.addTo(samples);
     ShardSamples.addTo(samples);
     StorageSamples.addTo(samples);
-    IndexSamples.addTo(samples);
+    IndexStoreSamples.addTo(samples);
     VerifySamples.addTo(samples);
 
     samples.listLines().forEach(lines::add);

@@ -20,7 +20,7 @@ import java.io.ByteArrayOutputStream;
 import java.util.Map;
 
 /** A checkpoint of the traversal index, with each kind of record and property. */
-final class IndexSamples {
+final class IndexStoreSamples {
   private static final Map<String, String> TYPES = Map.of("a", "integer", "b", "string");
   private static final Schema SCHEMA =
       Schema.newBuilder()
@@ -38,7 +38,7 @@ final class IndexSamples {
                           .build()))
           .build();
 
-  private IndexSamples() {}
+  private IndexStoreSamples() {}
 
   static void addTo(Samples samples) {
     Slice properties =
