@@ -69,7 +69,11 @@ class ApiIT {
     cluster =
         TestCluster.start(
             directory,
-            options -> options.setNodeCount(1).putSetting("admission.max_pending_requests", "100"));
+            options ->
+                options
+                    .setNodeCount(1)
+                    .putSetting("admission.max_pending_requests", "100")
+                    .putSetting("node.traversal_index", "true"));
     grpc = new RawGrpcClient(cluster.getLauncher().getNode(1).grpcAddress());
   }
 

@@ -9,15 +9,11 @@ final class ProbedNode {
   private static final long RETRANSMISSION_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(1);
 
   private static final int MAX_BACKOFF_EXPONENT = 6;
-  private static final int SMOOTHING_DIVISOR = 8;
 
   final int nodeId;
   private long sentRound;
   private int unansweredCount;
-  private volatile long roundTripNs;
-
-  /** The approximate send time of the oldest unanswered probe, or {@link Long#MAX_VALUE}. */
-  private volatile long unansweredSinceNs = Long.MAX_VALUE;
+  private volatile long answeredRound;
 
   ProbedNode(int nodeId) {
     this.nodeId = nodeId;
@@ -30,31 +26,18 @@ final class ProbedNode {
         || (unansweredCount > 0 && nowNs - sentRound < timeoutNs)) {
       return 0;
     }
-    if (unansweredCount++ == 0) {
-      unansweredSinceNs = nowNs;
-    }
+    unansweredCount++;
     sentRound = rounds.beginRound(nowNs);
     return sentRound;
   }
 
-  synchronized void recordReport(long round, long nowNs) {
-    // A pause of either node says nothing about the next round trip.
-    long sampleNs = Math.min(nowNs - round, 2 * roundTripNs + RETRANSMISSION_TIMEOUT_NS);
-    roundTripNs += (sampleNs - roundTripNs) / SMOOTHING_DIVISOR;
-    if (round == sentRound) {
-      unansweredCount = 0;
-      unansweredSinceNs = Long.MAX_VALUE;
-    } else if (unansweredCount > 0) {
-      unansweredCount = 1;
-      unansweredSinceNs = Math.max(unansweredSinceNs, round);
-    }
+  synchronized void recordReport(long round) {
+    answeredRound = Math.max(answeredRound, round);
+    unansweredCount = answeredRound == sentRound ? 0 : 1;
   }
 
-  long getRoundTripNs() {
-    return roundTripNs;
-  }
-
-  long getUnansweredSinceNs() {
-    return unansweredSinceNs;
+  /** Returns the time since the last answered probe was sent. */
+  long getReportAgeNs(long nowNs) {
+    return nowNs - answeredRound;
   }
 }

@@ -27,7 +27,10 @@ final class Prober {
   private static final long MIN_BUSY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(1);
   private static final long MAX_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(4);
 
-  /** Followers supply a shard whose leader is this much slower than twice their round trip. */
+  /**
+   * A follower supplies a shard if the leader's last report is this much older than twice its own.
+   * That also covers a stall of the loop that probes the leader.
+   */
   private static final long LEADER_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(3);
 
   private record Target(ProbedNode node, List<ShardPart> parts) {}
@@ -82,7 +85,7 @@ final class Prober {
 
   private void sendProbe(Target target, long round) {
     int nodeId = target.node().nodeId;
-    long overdueTimeNs = loop.getNowNs() - LEADER_TIMEOUT_NS - 2 * target.node().getRoundTripNs();
+    long maxAgeNs = LEADER_TIMEOUT_NS + 2 * target.node().getReportAgeNs(loop.getNowNs());
     WireWriter output =
         loop.getMessenger().sendToLoop(nodeId, Messenger.ANY_LOOP, MessageType.INDEX_PROBE);
     live.createProbeHeader(round).writeTo(output);
@@ -96,7 +99,7 @@ final class Prober {
             leaderNode == nodeId
                 || leaderNode == Topology.NO_NODE
                 || !loop.getTopology().isConnected(leaderNode)
-                || live.getProbedNode(leaderNode).getUnansweredSinceNs() < overdueTimeNs;
+                || live.getProbedNode(leaderNode).getReportAgeNs(loop.getNowNs()) > maxAgeNs;
         probe.writeTo(output);
       }
     }
