@@ -39,6 +39,8 @@ final class PartSupplier {
   private static final long CALL_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
   private static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
+  private static final long FAILURE_DELAY_NS = TimeUnit.SECONDS.toNanos(5);
+
   /**
    * After this time without coverage, the voters that the part knows may all have been replaced. It
    * exceeds the interval of an idle node's rounds.
@@ -124,6 +126,16 @@ final class PartSupplier {
             startFetch(nodeId);
           });
     }
+  }
+
+  /** Builds the part again, because applying a report has failed. Thread-safe. */
+  void reportFailure(RuntimeException failure) {
+    loop.execute(
+        () -> {
+          if (live.isFed()) {
+            discardFailedPart(failure);
+          }
+        });
   }
 
   /** Requires {@link #needsBuild}. */
@@ -288,9 +300,7 @@ final class PartSupplier {
           live.release();
         },
         failure -> {
-          loop.getNode().getFailures().recordFailure("the index of shard " + shard, failure);
-          retryTimeNs = loop.getNowNs() + RETRY_DELAY_NS;
-          discardPart("applying to it failed");
+          discardFailedPart(failure);
           abortTransfer(writer);
           live.release();
         });
@@ -324,6 +334,12 @@ final class PartSupplier {
   private void endTransfer() {
     isTransferring = false;
     loop.runAtCycleEnd(onTransferEnded);
+  }
+
+  private void discardFailedPart(Exception failure) {
+    loop.getNode().getFailures().recordFailure("the index of shard " + shard, failure);
+    retryTimeNs = loop.getNowNs() + FAILURE_DELAY_NS;
+    discardPart("applying to it failed");
   }
 
   private void discardPart(String reason) {

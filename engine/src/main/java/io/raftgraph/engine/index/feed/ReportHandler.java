@@ -25,8 +25,13 @@ public final class ReportHandler {
     live.getCounters().reportedBytes().increment(reports.remaining());
     while (reports.hasRemaining()) {
       report.readFrom(reports);
-      if (!live.getPart(report.shard).applyReport(senderNode, header.round(), report, applier)) {
-        live.getSupplier(report.shard).requestFetch(senderNode);
+      try {
+        if (!live.getPart(report.shard).applyReport(senderNode, header.round(), report, applier)) {
+          live.getSupplier(report.shard).requestFetch(senderNode);
+        }
+      } catch (RuntimeException e) {
+        // All index nodes would fail on this entry, and halting them would stop their replicas too.
+        live.getSupplier(report.shard).reportFailure(e);
       }
       if (report.position.isPresent() && !report.entries.isEmpty()) {
         // Keeps the periodic rounds frequent on a node without replicas.

@@ -41,6 +41,9 @@ public final class ShardPart {
   /** The size of the entries that were applied since the last checkpoint began. */
   private long unsavedBytes;
 
+  /** Whether an exception has left the writer with a part of a run, which no reader may see. */
+  private boolean isPartlyApplied;
+
   private ShardQuorum quorum = new ShardQuorum(Configuration.EMPTY);
 
   /** Null until the part is built, and after it is discarded. */
@@ -89,10 +92,13 @@ public final class ShardPart {
     }
   }
 
-  /** Applies {@code report}, and returns false if only a fetch can bring the part up to date. */
+  /**
+   * Applies {@code report}, and returns false if only a fetch can bring the part up to date. After
+   * an exception, the part must be discarded.
+   */
   synchronized boolean applyReport(int nodeId, long round, FeedReport report, RunApplier applier) {
     PartCoverage current = state;
-    if (current == null) {
+    if (current == null || isPartlyApplied) {
       return true;
     }
     if (HistoryEpochs.getEpoch(report.position.getTerm()) < current.getMinEpoch()) {
@@ -102,7 +108,9 @@ public final class ShardPart {
     boolean isPresent = report.position.isPresent();
     PartPosition position = current.getPosition();
     if (isPresent && !report.entries.isEmpty() && writer != null && !index.isFull()) {
+      isPartlyApplied = true;
       position = applier.applyRun(report.entries, position, writer);
+      isPartlyApplied = false;
       if (position == null) {
         return false;
       }
@@ -144,6 +152,9 @@ public final class ShardPart {
   synchronized void installWriter(PartWriter source, PartPosition position, int minEpoch) {
     PartCoverage current = state;
     writer = source;
+    if (isPartlyApplied) {
+      return;
+    }
     useConfiguration(position.configuration());
     publishState(
         current == null ? new PartCoverage(position, minEpoch) : current.createSuccessor(position));
@@ -164,6 +175,7 @@ public final class ShardPart {
       dropWriter(takeWriter());
     }
     state = null;
+    isPartlyApplied = false;
     floorIndex = 0;
     useConfiguration(Configuration.EMPTY);
     onVotersChanged.run();
@@ -188,7 +200,7 @@ public final class ShardPart {
 
   /** Frees some old versions, and returns whether more work remains. */
   synchronized boolean runMaintenance() {
-    boolean hasWork = writer != null && writer.maintain(MAINTENANCE_WORK_LIMIT);
+    boolean hasWork = writer != null && !isPartlyApplied && writer.maintain(MAINTENANCE_WORK_LIMIT);
     for (PartWriter dropped : List.copyOf(droppedWriters)) {
       hasWork |= dropped.maintain(MAINTENANCE_WORK_LIMIT);
       if (dropped.isReleased()) {
