@@ -1,15 +1,8 @@
 package io.raftgraph.engine.mirror;
 
-import io.raftgraph.engine.runtime.Caller;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.ShardCall;
-import io.raftgraph.engine.shard.LeaderCalls;
-import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.wire.MessageType;
-import io.raftgraph.engine.wire.SystemKeys;
-import io.raftgraph.graph.state.Evaluator;
-import io.raftgraph.graph.state.SystemValue;
-import io.raftgraph.protocol.wire.WireReader;
 import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
 
@@ -20,7 +13,8 @@ import java.util.concurrent.TimeUnit;
  * <p>A delete of in edges skips a source shard that does not answer, because that shard's
  * undelivered edges are normally unacknowledged. So a source acknowledges an edge early only after
  * the target has committed a notice of that practice, and a target skips no source whose notice it
- * has logged. Each leader sends the notices again, because a rebuilt target may have lost them.
+ * has logged ({@link EarlySources}). Each leader sends the notices again, because a rebuilt target
+ * may have lost them.
  */
 public final class EarlyAcknowledgements {
   private static final long CALL_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(4);
@@ -29,23 +23,20 @@ public final class EarlyAcknowledgements {
   private final EngineLoop loop;
   private final int shard;
   private final int shardCount;
+  private final long idleTimeoutNs;
 
   /** The targets whose notice is committed, in flight, or has just failed. */
   private final BitSet calledShards = new BitSet();
 
   private final BitSet notifiedShards = new BitSet();
+  private long inUseUntilNs;
 
   EarlyAcknowledgements(EngineLoop loop, int shard) {
     this.loop = loop;
     this.shard = shard;
     shardCount = loop.getTopology().getShardCount();
+    idleTimeoutNs = loop.getSettings().get(Mirrors.SOURCE_WAIT_IDLE_TIMEOUT).toNanos();
     calledShards.set(shard);
-  }
-
-  /** Returns the shards that may have acknowledged edges that the evaluator's shard lacks. */
-  public static BitSet readSourceShards(Evaluator evaluator) {
-    SystemValue value = evaluator.getSystemValue(SystemKeys.EARLY_ACKNOWLEDGEMENT_SOURCES);
-    return value == null ? new BitSet() : BitSet.valueOf(value.bytes());
   }
 
   /**
@@ -53,6 +44,7 @@ public final class EarlyAcknowledgements {
    * the notice to all shards that lack it.
    */
   public void removeNotifiedShards(BitSet targetShards) {
+    inUseUntilNs = loop.getNowNs() + idleTimeoutNs;
     targetShards.andNot(notifiedShards);
     if (targetShards.isEmpty()) {
       return;
@@ -64,16 +56,18 @@ public final class EarlyAcknowledgements {
     }
   }
 
-  static void handleNotice(Replica leader, Caller caller, WireReader request) {
-    int sourceShard = request.readVarint32();
-    BitSet sourceShards = readSourceShards(leader.getEvaluator());
-    if (!sourceShards.get(sourceShard)) {
-      sourceShards.set(sourceShard);
-      leader
-          .getEvaluator()
-          .setSystemValue(SystemKeys.EARLY_ACKNOWLEDGEMENT_SOURCES, sourceShards.toByteArray());
+  /**
+   * Stops acknowledging edges to {@code targetShard} early, unless a write has asked for that
+   * lately. Returns whether it has stopped. A later write sends a new notice.
+   */
+  boolean withdrawNotice(int targetShard) {
+    boolean isNoticeInFlight = calledShards.get(targetShard) && !notifiedShards.get(targetShard);
+    if (isNoticeInFlight || loop.getNowNs() < inUseUntilNs) {
+      return false;
     }
-    LeaderCalls.awaitCommit(leader, caller, caller::reply);
+    calledShards.clear(targetShard);
+    notifiedShards.clear(targetShard);
+    return true;
   }
 
   private void sendNotice(int targetShard) {

@@ -3,6 +3,7 @@ package io.raftgraph.engine.mirror;
 import io.micrometer.core.instrument.Tags;
 import io.raftgraph.engine.runtime.Caller;
 import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.Setting;
 import io.raftgraph.engine.shard.LeaderCalls;
 import io.raftgraph.engine.shard.LeaderScope;
 import io.raftgraph.engine.shard.Replica;
@@ -10,6 +11,7 @@ import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.shard.Waiter;
 import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.protocol.wire.WireReader;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -18,6 +20,12 @@ import java.util.function.Consumer;
 
 /** One loop's mirroring: the senders of the shards that it leads, and the receiving handler. */
 public final class Mirrors {
+  public static final Setting<Duration> SOURCE_WAIT_IDLE_TIMEOUT =
+      Setting.ofDuration(
+          "write.wait_for_source.idle_timeout",
+          "5m",
+          "One to two times this long after a shard's last write with wait_for SOURCE, deletes of in edges no longer need that shard.");
+
   private static final long MAINTENANCE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final LeaderScope<MirrorSender> senders;
@@ -44,8 +52,19 @@ public final class Mirrors {
     earlyAcknowledgements =
         new LeaderScope<>(
             replicas, leader -> new EarlyAcknowledgements(loop, leader.getShard()), _ -> {});
+    LeaderScope<EarlySources> earlySources =
+        new LeaderScope<>(replicas, EarlySources::new, _ -> {});
     LeaderCalls.register(
-        replicas, MessageType.EARLY_ACKNOWLEDGEMENT_NOTICE, EarlyAcknowledgements::handleNotice);
+        replicas,
+        MessageType.EARLY_ACKNOWLEDGEMENT_NOTICE,
+        (leader, caller, request) -> earlySources.get(leader).handleNotice(caller, request));
+    LeaderCalls.register(
+        replicas, MessageType.WITHDRAW_EARLY_ACKNOWLEDGEMENTS, this::withdrawNotice);
+    loop.scheduleRepeating(
+        Math.max(
+            MAINTENANCE_INTERVAL_NS, loop.getSettings().get(SOURCE_WAIT_IDLE_TIMEOUT).toNanos()),
+        () -> earlySources.getAll().forEach(EarlySources::requestWithdrawals));
+
     loop.scheduleRepeating(
         MAINTENANCE_INTERVAL_NS,
         () -> {
@@ -68,6 +87,17 @@ public final class Mirrors {
   /** Returns the early acknowledgements of {@code leader}, which must lead its shard. */
   public EarlyAcknowledgements getEarlyAcknowledgements(Replica leader) {
     return earlyAcknowledgements.get(leader);
+  }
+
+  /** The commit proves the leadership, and puts all acknowledged edges into the outbox. */
+  private void withdrawNotice(Replica leader, Caller caller, WireReader request) {
+    int targetShard = request.readVarint32();
+    if (!getEarlyAcknowledgements(leader).withdrawNotice(targetShard)) {
+      caller.reply().writeBoolean(false);
+      return;
+    }
+    leader.getEvaluator().openEntry();
+    LeaderCalls.awaitCommit(leader, caller, () -> answerFlush(leader, caller, targetShard, false));
   }
 
   private static void sendReceivedVersion(Replica leader, Caller caller, WireReader request) {

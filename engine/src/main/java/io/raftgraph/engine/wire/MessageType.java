@@ -152,6 +152,9 @@ public enum MessageType {
       64, 1, fields("targetShard:varint awaitsBacklog:boolean"), fields("isSaved:boolean")),
   /** The reply follows the commit. */
   EARLY_ACKNOWLEDGEMENT_NOTICE(65, 1, fields("sourceShard:varint"), EMPTY),
+  /** The reply is true if the source has withdrawn its notice, and its outbox is saved. */
+  WITHDRAW_EARLY_ACKNOWLEDGEMENTS(
+      66, 1, fields("targetShard:varint"), fields("isWithdrawn:boolean")),
 
   // Verification and clocks: 70-79
 

@@ -95,11 +95,7 @@ public final class SystemKeys {
 
   /** Holds the shards that may acknowledge an edge before this one has saved its in half. */
   public static final String EARLY_ACKNOWLEDGEMENT_SOURCES =
-      define(
-          "mirror/early-acknowledgement-sources",
-          1,
-          "EarlyAcknowledgements",
-          fields("shardBits:rest"));
+      define("mirror/early-acknowledgement-sources", 1, "EarlySources", fields("shardBits:rest"));
 
   public static final String WRITER_EPOCH_PREFIX =
       define("writer-epoch/", 1, "WriterFences", fields("epoch:long"));

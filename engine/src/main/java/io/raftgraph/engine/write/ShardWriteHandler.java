@@ -5,6 +5,7 @@ import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.engine.clock.HeldBackTimes;
 import io.raftgraph.engine.lifecycle.Deletions;
 import io.raftgraph.engine.mirror.EarlyAcknowledgements;
+import io.raftgraph.engine.mirror.EarlySources;
 import io.raftgraph.engine.mirror.InboundFlush;
 import io.raftgraph.engine.mirror.MirrorSender;
 import io.raftgraph.engine.mirror.Mirrors;
@@ -158,8 +159,7 @@ final class ShardWriteHandler {
       if (summary.deletesInEdges() && unflushedShards == null) {
         byte[] copy = Arrays.copyOfRange(request.array(), requestOffset, mutations.position());
         boolean mayBeRefused =
-            summary.erasesInEdges()
-                || !EarlyAcknowledgements.readSourceShards(leader.getEvaluator()).isEmpty();
+            summary.erasesInEdges() || !EarlySources.readShards(leader.getEvaluator()).isEmpty();
         handleAfterFlush(leader, caller, new WireReader(copy), deadlineNs, mayBeRefused);
         return;
       }
@@ -197,8 +197,9 @@ final class ShardWriteHandler {
     BitSet missingShards = (BitSet) unflushedShards.clone();
     String message = "an erasure of in edges needs every shard";
     if (!summary.erasesInEdges()) {
-      missingShards.and(EarlyAcknowledgements.readSourceShards(leader.getEvaluator()));
-      message = "a delete of in edges needs every shard that has had a write with wait_for SOURCE";
+      missingShards.and(EarlySources.readShards(leader.getEvaluator()));
+      message =
+          "a delete of in edges needs every shard with recent writes that have wait_for SOURCE";
     }
     return missingShards.isEmpty()
         ? null

@@ -56,6 +56,7 @@ public final class Writes {
           DEDUPLICATION_WINDOW,
           DEDUPLICATION_MEMORY,
           CLAIM_VOTES,
+          Mirrors.SOURCE_WAIT_IDLE_TIMEOUT,
           DEFAULT_TIMEOUT,
           IN_FLIGHT_SIZE,
           UNCOMMITTED_SIZE,

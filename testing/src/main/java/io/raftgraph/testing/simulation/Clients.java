@@ -125,6 +125,7 @@ final class Clients {
           Operation operation = history.completeOperation(operationId, result);
           LOG.debug("{} {}", process.machine, operation);
           workload.observeOperation(operation);
+          cluster.observer.earlyAcknowledgements.checkOperation(operation);
           cluster.coverage.increment(describeOutcome(operation));
           onCompleted.accept(operation);
         });

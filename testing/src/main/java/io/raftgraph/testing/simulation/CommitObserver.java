@@ -70,6 +70,7 @@ final class CommitObserver implements ReplicaListener {
   private final Coverage coverage;
   private final DeduplicationChecker deduplication = new DeduplicationChecker();
 
+  final EarlyAcknowledgementChecker earlyAcknowledgements;
   private long unmirroredChangeCount;
 
   /** A map with the latest recovery plan that any node has started. */
@@ -79,6 +80,7 @@ final class CommitObserver implements ReplicaListener {
     this.scheduler = scheduler;
     this.coverage = coverage;
     groups = Stream.generate(Group::new).limit(shardCount + 1L).toList();
+    earlyAcknowledgements = new EarlyAcknowledgementChecker(shardCount, this::hasOneHistory);
   }
 
   List<List<Change>> getChangesByShard() {
@@ -243,6 +245,7 @@ final class CommitObserver implements ReplicaListener {
       if (entry.type() == Entry.COMMAND) {
         addChanges(group, entry);
         deduplication.checkCommit(replica, entry);
+        earlyAcknowledgements.checkCommit(replica);
         RetentionFloor previousFloor =
             group.floorsByHistory.put(
                 replica.getHistoryId(), RetentionFloor.read(replica.getState()));

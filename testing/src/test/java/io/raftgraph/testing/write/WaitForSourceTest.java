@@ -63,6 +63,20 @@ final class WaitForSourceTest {
   }
 
   @Test
+  void deleteNoLongerNeedsASourceThatHasBeenIdle() {
+    write(createPayment("first"));
+    cluster.runFor(Duration.ofMinutes(11));
+    cluster.isolateNode(sourceNodeId);
+
+    WriteRequest deletion =
+        Mutations.createRequest(Mutations.deleteVertex(findVertex("other", TARGET_SHARD)));
+    assertThat(cluster.call(targetNodeId, deletion, WriteResponse.parser()).getResultsCount())
+        .isOne();
+    assertThatThrownBy(() -> write(createPayment("second")))
+        .hasMessageStartingWith("OUTCOME_UNKNOWN");
+  }
+
+  @Test
   void edgeWaitsForATargetThatHasNoNotice() {
     cluster.runFor(Duration.ofSeconds(2));
     cluster.isolateNode(sourceNodeId);
