@@ -20,5 +20,6 @@ run_comparison() {
   CLASSPATH="$target/classes:$(cat "$target/classpath")" "$JAVA_HOME/bin/java" \
     "@$home/conf/jvm.options" -XX:CompilerThreadPriority=7 -XX:ErgoHeapSizeLimit=0 -XX:MaxRAMPercentage=25 \
     -XX:InitialRAMPercentage=2 -XX:ZCollectionIntervalMinor=2 -XX:-PrintWarnings \
+    -Dio.grpc.netty.shaded.io.netty.leakDetection.level=disabled \
     -Draftgraph.log.level=WARN io.raftgraph.comparisons.Comparisons "$@"
 }

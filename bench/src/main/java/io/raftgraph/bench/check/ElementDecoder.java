@@ -7,10 +7,20 @@ import io.raftgraph.protocol.v1.Property;
 import io.raftgraph.protocol.v1.Vertex;
 import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.protocol.wire.WireReader;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 
 /** Hashes encoded vertices, edges and properties without creating objects. Not thread-safe. */
 final class ElementDecoder {
+  private static final VarHandle LITTLE_ENDIAN_LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final int TEXT_CACHE_BITS = 7;
+
   final WireReader reader = new WireReader();
+  private final long[] cachedWords = new long[1 << TEXT_CACHE_BITS];
+  private final byte[] cachedLengths = new byte[1 << TEXT_CACHE_BITS];
+  private final int[] cachedHashes = new int[1 << TEXT_CACHE_BITS];
 
   // Parts of the elements that were read last.
   long sourceHash;
@@ -93,6 +103,22 @@ final class ElementDecoder {
     int length = reader.readVarint32();
     int offset = reader.skip(length);
     byte[] bytes = reader.array();
+    if (length == 0 || length > Long.BYTES || offset > bytes.length - Long.BYTES) {
+      return hashText(bytes, offset, length);
+    }
+    // Few short texts occur, and a loop over their bytes would mispredict its end.
+    long word = (long) LITTLE_ENDIAN_LONG.get(bytes, offset) << (Long.SIZE - Byte.SIZE * length);
+    int slot =
+        (int) (((word ^ (word >>> 32)) * 0x9e3779b97f4a7c15L) >>> (Long.SIZE - TEXT_CACHE_BITS));
+    if (cachedWords[slot] != word || cachedLengths[slot] != length) {
+      cachedWords[slot] = word;
+      cachedLengths[slot] = (byte) length;
+      cachedHashes[slot] = hashText(bytes, offset, length);
+    }
+    return cachedHashes[slot];
+  }
+
+  private static int hashText(byte[] bytes, int offset, int length) {
     int hash = 0;
     for (int i = 0; i < length; i++) {
       hash = 31 * hash + bytes[offset + i];

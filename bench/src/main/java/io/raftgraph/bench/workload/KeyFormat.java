@@ -21,12 +21,9 @@ public enum KeyFormat {
 
   private static final VarHandle BIG_ENDIAN_INT =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+  private static final VarHandle BIG_ENDIAN_LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
   private static final SeededHash FILLERS = new SeededHash(0, "key filler");
-  private static final int[] UUID_DASH_OFFSETS = {8, 13, 18, 23};
-
-  /** The offset of each group of four digits. */
-  private static final int[] UUID_GROUP_OFFSETS = {0, 4, 9, 14, 19, 24, 28, 32};
-
   private static final byte[] PAYMENT_PREFIX = "pi_".getBytes(UTF_8);
   private static final byte[] BASE62_DIGITS =
       "0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz".getBytes(UTF_8);
@@ -84,46 +81,55 @@ public enum KeyFormat {
   private static void writeUuid(long key, byte[] target, int offset) {
     long high = getUuidHighBits(key);
     long low = getUuidLowBits(key);
-    for (int group = 0; group < 4; group++) {
-      BIG_ENDIAN_INT.set(target, offset + UUID_GROUP_OFFSETS[group], formatGroup(high, group));
-      BIG_ENDIAN_INT.set(target, offset + UUID_GROUP_OFFSETS[4 + group], formatGroup(low, group));
-      target[offset + UUID_DASH_OFFSETS[group]] = '-';
-    }
+    BIG_ENDIAN_LONG.set(target, offset, formatEightDigits(high >>> 32));
+    writeGroups(formatEightDigits(high), target, offset + 8);
+    writeGroups(formatEightDigits(low >>> 32), target, offset + 18);
+    BIG_ENDIAN_LONG.set(target, offset + 28, formatEightDigits(low));
   }
 
+  /** A risk check's answer has about 120 of these, so it works on eight digits at a time. */
   private static long parseUuid(byte[] source, int offset) {
-    long high = 0;
-    for (int group = 0; group < 4; group++) {
-      high = (high << 16) | parseGroup(readGroup(source, offset, group));
-    }
+    long first = (long) BIG_ENDIAN_LONG.get(source, offset);
+    long second = readGroups(source, offset + 8);
+    long third = readGroups(source, offset + 18);
+    long fourth = (long) BIG_ENDIAN_LONG.get(source, offset + 28);
+    long high = (Keys.parseEightDigits(first) << 32) | Keys.parseEightDigits(second);
     long key =
-        (high & ~0xffffL)
-            | ((high & 0xfff) << 4)
-            | ((parseGroup(readGroup(source, offset, 4)) >>> 10) & 15);
+        (high & ~0xffffL) | ((high & 0xfff) << 4) | ((Keys.parseEightDigits(third) >>> 26) & 15);
     long low = getUuidLowBits(key);
-    int difference = 0;
-    for (int group = 0; group < 4; group++) {
-      difference |= readGroup(source, offset, group) ^ formatGroup(getUuidHighBits(key), group);
-      difference |= readGroup(source, offset, 4 + group) ^ formatGroup(low, group);
-      difference |= source[offset + UUID_DASH_OFFSETS[group]] ^ '-';
-    }
+    long difference =
+        (first ^ formatEightDigits(key >>> 32))
+            | (second ^ formatEightDigits(getUuidHighBits(key)))
+            | (third ^ formatEightDigits(low >>> 32))
+            | (fourth ^ formatEightDigits(low));
     return difference == 0 ? key : 0;
   }
 
-  private static int readGroup(byte[] source, int offset, int group) {
-    return (int) BIG_ENDIAN_INT.get(source, offset + UUID_GROUP_OFFSETS[group]);
+  /** Writes eight {@code digits} as {@code -0123-4567}. */
+  private static void writeGroups(long digits, byte[] target, int offset) {
+    target[offset] = '-';
+    BIG_ENDIAN_INT.set(target, offset + 1, (int) (digits >>> 32));
+    target[offset + 5] = '-';
+    BIG_ENDIAN_INT.set(target, offset + 6, (int) digits);
   }
 
-  /** Returns four hexadecimal digits of {@code bits}, one in each byte. */
-  private static int formatGroup(long bits, int group) {
-    int value = (int) (bits >>> (48 - 16 * group)) & 0xffff;
-    value = (value | (value << 8)) & 0x00ff00ff;
-    value = (value | (value << 4)) & 0x0f0f0f0f;
-    return value + 0x30303030 + ('a' - '9' - 1) * (((value + 0x06060606) >>> 4) & 0x01010101);
+  /** Inverts {@link #writeGroups}. Returns 0, which has no digit, if a dash is missing. */
+  private static long readGroups(byte[] source, int offset) {
+    return source[offset] == '-' && source[offset + 5] == '-'
+        ? ((long) (int) BIG_ENDIAN_INT.get(source, offset + 1) << 32)
+            | Integer.toUnsignedLong((int) BIG_ENDIAN_INT.get(source, offset + 6))
+        : 0;
   }
 
-  private static int parseGroup(int digits) {
-    return (int) Keys.parseEightDigits(Integer.toUnsignedLong(digits));
+  /** Returns the hexadecimal digits of the lower half of {@code bits}, one in each byte. */
+  private static long formatEightDigits(long bits) {
+    long value = bits & 0xffffffffL;
+    value = (value | (value << 16)) & 0x0000ffff0000ffffL;
+    value = (value | (value << 8)) & 0x00ff00ff00ff00ffL;
+    value = (value | (value << 4)) & 0x0f0f0f0f0f0f0f0fL;
+    return value
+        + 0x3030303030303030L
+        + ('a' - '9' - 1) * (((value + 0x0606060606060606L) >>> 4) & 0x0101010101010101L);
   }
 
   private static void writePaymentId(long key, byte[] target, int offset) {
