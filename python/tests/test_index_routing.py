@@ -1,12 +1,14 @@
 """Which nodes get the reads that the traversal index covers."""
 
 import asyncio
+import signal
 import time
 from contextlib import asynccontextmanager
 
 import grpc
+from local_cluster import TIMEOUT_MS, run_cluster, wait_until
 
-from raftgraph import AsyncClient, _schema
+from raftgraph import AsyncClient, Client, _schema, put_edge
 
 BatchRequest = _schema.get_message_class("BatchRequest")
 BatchResponse = _schema.get_message_class("BatchResponse")
@@ -161,3 +163,31 @@ def test_client_follows_the_readiness_of_an_index_node():
                 pass
 
     asyncio.run(run())
+
+
+def test_checks_see_every_write_while_a_real_index_node_is_paused(tmp_path):
+    index = {"vertices": {"account": []}, "edges": {"transfer": {"directions": ["out"]}}}
+    with (
+        run_cluster(tmp_path, "--set=node.traversal_index=true") as cluster,
+        Client(cluster.get_addresses(), timeout_ms=TIMEOUT_MS) as client,
+    ):
+        client.apply_schema(schema={"traversal_index": index})
+        keys = []
+
+        def send_payment():
+            """Returns whether the index answered its check."""
+            keys.append(f"t{len(keys):04}")
+            target = ("account", keys[-1])
+            client.write(
+                mutations=[put_edge(source=("account", "a"), label="transfer", target=target)]
+            )
+            results = [result["traverse"] for result in client.multi_read(reads=CHECK)["results"]]
+            assert results[0]["vertices"] == []
+            for result in results[1:]:
+                assert sorted(vertex["key"] for vertex in result["vertices"]) == keys
+            return results[1].get("answered_by_index")
+
+        wait_until(send_payment)
+        with cluster.interrupt_nodes(signal.SIGSTOP, 2):
+            for _ in range(20):
+                wait_until(send_payment)

@@ -75,7 +75,8 @@ class BatchStream(NodeStream):
 
     def is_stalled(self) -> bool:
         """Returns whether the node has answered nothing since a read that is overdue was sent."""
-        return time.monotonic() - self._first_unanswered_time > _OVERDUE_READ_S
+        is_overdue = time.monotonic() - self._first_unanswered_time > _OVERDUE_READ_S
+        return is_overdue and bool(self._sent or self._unsent)
 
     def _take_request(self) -> Any:
         if not (self._is_established and self._unsent):
