@@ -99,7 +99,8 @@ final class MultiRead {
     }
     call.getSendBudget().release(reservedBytes);
     WireWriter response =
-        new WireWriter(responseBytes + (reads.size() + 1) * MAX_RESULT_HEADER_BYTES);
+        dispatcher.joinBuffer.acquireWriter(
+            responseBytes + (reads.size() + 1) * MAX_RESULT_HEADER_BYTES);
     for (Read read : reads) {
       byte[] result = requireNonNull(read.result);
       response
@@ -111,6 +112,7 @@ final class MultiRead {
     call.selection =
         FieldSelection.combineReads(reads.stream().map(read -> read.selection).toList());
     call.respond(response.array(), 0, response.size());
+    dispatcher.joinBuffer.releaseWriter(response);
   }
 
   private final class Read extends ApiCall {

@@ -49,6 +49,8 @@ public final class RequestDispatcher {
       Errors.createDetail(
           ErrorCode.OVERLOADED, "the node has too many requests in progress; retry with backoff");
 
+  final JoinBuffer joinBuffer = new JoinBuffer();
+
   private final ServerLoop loop;
   private final Endpoints nodeEndpoints;
   private final AdmissionControl admission;
