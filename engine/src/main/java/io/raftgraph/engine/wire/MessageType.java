@@ -179,7 +179,7 @@ public enum MessageType {
   NODE_READ(84, 1, UNPINNED, UNPINNED),
 
   /** A read for the receiver's traversal index; see {@code ReadForwarder}. */
-  INDEX_READ(85, 1, UNPINNED, UNPINNED),
+  INDEX_READ(85, 1, fields("readRequestField:byte request:rest"), fields("response:rest")),
 
   // Streams, consumer groups and pins: 100-119
 

@@ -21,6 +21,7 @@ import io.raftgraph.engine.wire.Format;
 import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.engine.wire.SystemKeys;
 import io.raftgraph.graph.state.GraphSamples;
+import io.raftgraph.graph.traversal.ReadSamples;
 import io.raftgraph.protocol.v1.Change;
 import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.protocol.v1.DeleteEdges;
@@ -69,6 +70,7 @@ final class FormatDescription {
     PeerSamples.addTo(samples);
     PinSamples.addTo(samples);
     PositionSamples.addTo(samples);
+    ReadSamples.addTo(samples);
     RebuildSamples.addTo(samples);
     RecoverySamples.addTo(samples);
     RepairSamples.addTo(samples);
