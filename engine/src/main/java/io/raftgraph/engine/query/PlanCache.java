@@ -1,7 +1,7 @@
 package io.raftgraph.engine.query;
 
 import com.google.protobuf.Internal;
-import com.google.protobuf.MessageLite;
+import com.google.protobuf.Message;
 import com.google.protobuf.WireFormat;
 import io.raftgraph.engine.query.execution.QueryPlan;
 import io.raftgraph.engine.query.index.PlannedRead;
@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * vertices, windows and timeouts. So it caches plans by the other bytes, and does not decode such a
  * request again.
  */
-final class PlanCache<T extends MessageLite> implements Endpoints.EncodedHandler {
+final class PlanCache<T extends Message> implements Endpoints.EncodedHandler {
 
   private static final int CACHE_SLOT_COUNT = 256;
   private static final int MAX_KEY_BYTES = 512;
@@ -71,16 +71,14 @@ final class PlanCache<T extends MessageLite> implements Endpoints.EncodedHandler
     this.dispatcher = dispatcher;
     this.requestType = requestType;
     this.planner = planner;
-    this.typeNumber =
-        dispatcher.addRequestType(
-            Internal.getDefaultInstance(requestType).getParserForType(), this);
+    this.typeNumber = dispatcher.addRequestType(Internal.getDefaultInstance(requestType), this);
   }
 
   /**
    * Serves {@code requestType}, which must number {@code start}, its step and {@code timeout_ms} as
    * a traversal does.
    */
-  static <T extends MessageLite> void register(
+  static <T extends Message> void register(
       EngineLoop loop,
       ReadDispatcher dispatcher,
       Class<T> requestType,

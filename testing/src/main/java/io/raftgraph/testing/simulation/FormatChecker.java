@@ -58,6 +58,9 @@ final class FormatChecker implements Network.Observer, ReplicaListener {
   private final Map<Long, MessageType> typesByCallId = new HashMap<>();
   private final Set<Object> checkedSubjects = new HashSet<>();
 
+  /** A test sets this if it sends its own bytes under a catalogued type. */
+  @Nullable MessageType uncheckedType;
+
   FormatChecker(SimulatedCluster cluster) {
     this.cluster = cluster;
   }
@@ -69,7 +72,10 @@ final class FormatChecker implements Network.Observer, ReplicaListener {
     } else if (typeId == MessageType.CALL.id()) {
       long callId = body.readLong();
       body.readVarint();
-      typesByCallId.put(callId, checkMessage(body.readByte(), true, body));
+      MessageType type = checkMessage(body.readByte(), true, body);
+      if (type != null) {
+        typesByCallId.put(callId, type);
+      }
     } else if (typeId == MessageType.REPLY.id()) {
       checkAnswer(typesByCallId.remove(body.readLong()), body);
     } else {
@@ -87,8 +93,11 @@ final class FormatChecker implements Network.Observer, ReplicaListener {
     onOpened(replica);
   }
 
-  private MessageType checkMessage(int typeId, boolean isCall, WireReader body) {
+  private @Nullable MessageType checkMessage(int typeId, boolean isCall, WireReader body) {
     MessageType type = requireNonNull(MessageType.findById(typeId), "the catalogue lacks a type");
+    if (type == uncheckedType) {
+      return null;
+    }
     if (isCall == (type.reply() == null)) {
       throw new AssertionError(type + " must have a reply format if and only if it is a call");
     }

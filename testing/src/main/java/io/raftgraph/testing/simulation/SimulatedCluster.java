@@ -21,7 +21,6 @@ import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,8 +38,7 @@ final class SimulatedCluster implements AutoCloseable {
   final CommitObserver observer;
   final LogCopies logCopies;
 
-  /** Null in a scripted test, which may send any bytes. */
-  final @Nullable FormatChecker formatChecker;
+  final FormatChecker formatChecker = new FormatChecker(this);
 
   /** The highest feature level that a node has had in its map. */
   int highestFeatureLevel;
@@ -74,7 +72,7 @@ final class SimulatedCluster implements AutoCloseable {
     Map<String, String> values = new HashMap<>(Map.of("query.list_cache.size", "1KiB"));
     values.putAll(profile.settings());
     settings = new Settings(values, Engine.SETTINGS);
-    formatChecker = profile.faults().isEmpty() ? null : new FormatChecker(this);
+
     network = new Network(this, scheduler);
     observer = new CommitObserver(scheduler, profile.shardCount(), coverage);
     logCopies = new LogCopies(this);

@@ -94,7 +94,8 @@ final class SimulatedProcess implements Platform {
           engine = factory.get();
           for (EngineLoop loop : getLoops()) {
             getEngine().getReplicas(loop).addListener(cluster.observer);
-            if (cluster.formatChecker != null) {
+            // A scripted test may store any system value.
+            if (!cluster.profile.faults().isEmpty()) {
               getEngine().getReplicas(loop).addListener(cluster.formatChecker);
             }
             observeMap(loop.getTopology());

@@ -45,6 +45,7 @@ class ProbeRateTest {
 
   @BeforeEach
   void countProbesOfLastNode() {
+    cluster.formatChecker.uncheckedType = UNHANDLED_TYPE;
     scheduler.runFor(3 * SECOND_NS);
     cluster.network.observer =
         (senderId, typeId, _) ->

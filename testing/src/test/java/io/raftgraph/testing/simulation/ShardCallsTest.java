@@ -20,6 +20,7 @@ class ShardCallsTest {
   @Test
   void callTriesEveryReplicaIfItsFirstNodeHasNone() {
     try (ScriptedStreams streams = new ScriptedStreams(4, Map.of())) {
+      streams.cluster.formatChecker.uncheckedType = CALL_TYPE;
       SimulatedProcess leader = streams.findLeader(0).process;
       EngineLoop loop = leader.findReplica(0).getLoop();
       List<Integer> replicaNodes = loop.getTopology().getReplicaNodes(0);

@@ -1,7 +1,6 @@
 package io.raftgraph.engine.query.index;
 
-import com.google.protobuf.MessageLite;
-import com.google.protobuf.Parser;
+import com.google.protobuf.Message;
 import io.raftgraph.engine.index.IndexReads;
 import io.raftgraph.engine.query.execution.QueryResources;
 import io.raftgraph.engine.query.index.operator.FallbackReason;
@@ -45,14 +44,12 @@ public final class ReadDispatcher {
   }
 
   /**
-   * Registers {@code handler} for the requests that other nodes forward. All nodes must add the
-   * same types in the same order.
+   * Registers {@code handler} for the requests that other nodes forward.
    *
    * @return the number of the type, for {@link #startRead}
    */
-  public int addRequestType(
-      Parser<? extends MessageLite> parser, Endpoints.EncodedHandler handler) {
-    return forwarder.addReceiver(parser, handler);
+  public int addRequestType(Message prototype, Endpoints.EncodedHandler handler) {
+    return forwarder.addReceiver(prototype, handler);
   }
 
   /**

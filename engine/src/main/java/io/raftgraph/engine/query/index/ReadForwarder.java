@@ -1,7 +1,8 @@
 package io.raftgraph.engine.query.index;
 
-import com.google.protobuf.MessageLite;
-import com.google.protobuf.Parser;
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.Message;
 import io.micrometer.core.instrument.Counter;
 import io.raftgraph.engine.runtime.Caller;
 import io.raftgraph.engine.runtime.Endpoints;
@@ -15,10 +16,11 @@ import io.raftgraph.graph.schema.IndexLayout;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.NodeInfo;
+import io.raftgraph.protocol.v1.ReadRequest;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -89,8 +91,8 @@ public final class ReadForwarder {
   private final Counter forwardCounter;
   private final Counter failureCounter;
 
-  /** By the number of a request's type. */
-  private final List<Receiver> receivers = new ArrayList<>();
+  /** By the number of the field of {@link ReadRequest} that holds the request's type. */
+  private final Map<Integer, Receiver> receivers = new HashMap<>();
 
   // The other nodes with a ready index.
   private final IntArrayList nodesInRack = new IntArrayList();
@@ -112,13 +114,22 @@ public final class ReadForwarder {
   }
 
   /** Passes the forwarded requests of one type to {@code handler}, and returns its number. */
-  int addReceiver(Parser<? extends MessageLite> parser, Endpoints.EncodedHandler handler) {
-    receivers.add(
+  int addReceiver(Message prototype, Endpoints.EncodedHandler handler) {
+    int typeNumber =
+        ReadRequest.getDescriptor().getFields().stream()
+            .filter(field -> field.getMessageType().equals(prototype.getDescriptorForType()))
+            .findFirst()
+            .orElseThrow()
+            .getNumber();
+    receivers.put(
+        typeNumber,
         new Receiver(
             handler,
             (bytes, offset, length) ->
-                new Slice().wrap(bytes, offset, length).parseMessage(parser)));
-    return receivers.size() - 1;
+                new Slice()
+                    .wrap(bytes, offset, length)
+                    .parseMessage(prototype.getParserForType())));
+    return typeNumber;
   }
 
   /** Returns false, and does nothing, unless an index node with spare capacity covers the read. */
@@ -145,7 +156,7 @@ public final class ReadForwarder {
   }
 
   private void onCall(Caller caller, WireReader body) {
-    Receiver receiver = receivers.get(body.readByte());
+    Receiver receiver = requireNonNull(receivers.get(body.readByte()));
     receiver.handler.handleRequest(
         body.array(),
         body.position(),
