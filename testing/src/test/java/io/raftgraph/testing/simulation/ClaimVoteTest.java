@@ -60,6 +60,32 @@ final class ClaimVoteTest {
     }
   }
 
+  /** Each survivor holds one body, and neither knows which one the leader had granted. */
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "b", "c", "d", "e", "f"})
+  void secondBodyThatAnotherWitnessHoldsIsRefused(String secondLabel) {
+    try (BlockingCluster cluster = new BlockingCluster(1, Map.of())) {
+      int homeNode = cutHomeLeader(cluster);
+      int shard = findShardLedElsewhere(cluster, homeNode);
+      int firstWitness = homeNode % BlockingCluster.NODE_COUNT + 1;
+      int secondWitness = firstWitness % BlockingCluster.NODE_COUNT + 1;
+      CompletableFuture<byte[]> first = cluster.send(firstWitness, createRequest(shard, "first"));
+      cluster.runUntil(() -> !cluster.getChanges(shard).isEmpty());
+      int otherShard = shard % (BlockingCluster.SHARD_COUNT - 1) + 1;
+      CompletableFuture<byte[]> second =
+          cluster.send(secondWitness, createRequest(otherShard, secondLabel));
+      cluster.runFor(Duration.ofMillis(5));
+
+      cluster.crashNode(homeNode, Duration.ofMinutes(1));
+      cluster.runUntil(() -> first.isDone() && second.isDone());
+
+      assertThat(first).isCompleted();
+      assertThatThrownBy(second::join).hasMessageContaining("REQUEST_ID_REUSED");
+      assertThat(write(cluster, firstWitness, createRequest(shard, "first")).getDuplicate())
+          .isTrue();
+    }
+  }
+
   @Test
   void deposedLeaderStartsNoWrite() {
     try (BlockingCluster cluster = new BlockingCluster(1, Map.of())) {
