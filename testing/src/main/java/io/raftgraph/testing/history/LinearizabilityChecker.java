@@ -14,6 +14,7 @@ import io.raftgraph.protocol.v1.GetResponse;
 import io.raftgraph.protocol.v1.Mutation;
 import io.raftgraph.protocol.v1.MutationResult;
 import io.raftgraph.protocol.v1.Property;
+import io.raftgraph.protocol.v1.PropertyMap;
 import io.raftgraph.protocol.v1.ShardRead;
 import io.raftgraph.protocol.v1.Step;
 import io.raftgraph.protocol.v1.TraverseRequest;
@@ -179,7 +180,19 @@ final class LinearizabilityChecker {
                 ? !response.getFound()
                 : response.getFound()
                     && state.getSequence() == response.getVersion()
-                    && hasContent(state, response.getPropertiesList(), response.getTimestampMs()));
+                    && hasContent(
+                        projectState(state, request.getPropertiesList()),
+                        response.getPropertiesList(),
+                        response.getTimestampMs()));
+  }
+
+  /** Keeps the properties with {@code names}, or all if that is empty. */
+  private static Change projectState(Change state, List<String> names) {
+    List<Property> selected =
+        state.getAfter().getPropertiesList().stream()
+            .filter(property -> names.isEmpty() || names.contains(property.getName()))
+            .toList();
+    return state.toBuilder().setAfter(PropertyMap.newBuilder().addAllProperties(selected)).build();
   }
 
   private void checkTraversal(

@@ -107,7 +107,7 @@ public final class Workload {
     evolvingRequests = new EvolvingRequests(random, this, shardCount, futureTimeMs);
   }
 
-  /** Makes most steps name their labels, without which a traversal index does not answer. */
+  /** Makes many reads name their labels and properties, as a traversal index requires. */
   public synchronized void favorIndexedReads() {
     favorsIndex = true;
   }
@@ -148,6 +148,9 @@ public final class Workload {
           .build();
     }
     if (choice < 9) {
+      if (favorsIndex && random.nextBoolean()) {
+        get.addProperties(COUNT_PROPERTY).addProperties(WRITER_PROPERTY);
+      }
       return get.setVertex(pickVertex()).build();
     }
     get.getEdgeBuilder().setSource(pickVertex()).setLabel(EDGE_LABEL).setTarget(pickVertex());
