@@ -1,6 +1,6 @@
 # Detecting a reused request id across shards
 
-Claims are committed again since `bugs/reused-request-id-applied.md`.
+Claims are committed again since `bugs/reused-request-id-applied.md`, and only the response waits for that since [cheaper-writes.md](cheaper-writes.md).
 
 The independent check found that an id reused with mutations of other shards was applied there: outcomes are per shard.
 
