@@ -8,7 +8,7 @@ Once checks run on an index, writes limit the rated load. The goal was 60,000 `p
 ## Method
 
 A temporary build switched its parameters through a shared file within one run, every second or so. Runs used `box` on a quiet 32-core machine, scale 0.005, and only the writes of
-`--variant production`. A figure is the median of about three windows of 0.6 s. Medians repeat within 1 ms and CPU within 5%, but one stall decides a p99. Other guests took under 2% of the CPU.
+`--variant production`. A figure is the median of about three windows of 0.6 s. Medians repeat within 1 ms and CPU within about 5%, but one stall decides a p99. Other guests took under 2% of the CPU.
 The old parameters ran on the new build. The data is too small for checkpoints, so their spikes are not measured.
 
 | 60,000 writes/s | Six nodes: µs | p50 / p99, ms | A rack down: µs | p50 / p99, ms |
@@ -26,7 +26,7 @@ With checks, 35,000 payments/s saturated an early build of the index, and neithe
 ## Where the time goes
 
 The guess was that cost follows the commits. It follows the packets: one commit instead of three saves a tenth of the CPU. Shares are from a profile of six nodes with two loops each at 30,000/s, before
-these changes, in which 17% of the samples had no stack. Floors are estimates.
+these changes and with a 3 ms entry interval, in which 17% of the samples had no stack. Floors are estimates.
 
 | Part | Share | µs of 268 | Floor | Why it is higher |
 |---|--:|--:|--:|---|
@@ -72,7 +72,7 @@ Two bodies with one id must meet before either is proposed, because a new leader
 |---|---|
 | The source replicates the write in parallel, and holds back its commit index | A refusal must truncate the log, with the innocent writes behind it. A failover of one home shard would stall every shard |
 | The source logs an intent in parallel, and then both halves commit together | The in half needs the out half's sequence first, and a refused intent would leave a gap in the stream |
-| The home leader answers from memory | Measured as the bound: 4.2 ms less. A deposed leader accepts reused ids, which was [a bug](bugs/reused-request-id-applied.md) |
+| The home leader answers from memory | Measured as the bound, with a 3 ms entry interval: 4.2 ms less. A deposed leader accepts reused ids, which was [a bug](bugs/reused-request-id-applied.md) |
 | That, and a new home leader fences all shards and searches their outcomes | Each election would need every shard |
 | **The leader and a witness vote from memory, and a new leader collects the witnesses' claims** | Chosen. 1.9 to 3.8 ms less, for three more small messages and 0 to 15 µs |
 

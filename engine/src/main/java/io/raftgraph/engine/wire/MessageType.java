@@ -112,14 +112,8 @@ public enum MessageType {
 
   // Writes, mirrors and deletions: 50-69
 
-  /**
-   * Request: {@code RequestIdentity}, whether another body has claimed the id, whether the reply
-   * waits for the in halves, the {@code AttemptTime}, the remaining milliseconds, the writer id
-   * and, unless that is 0, its epoch, then the mutations. Reply: whether it is a duplicate, the
-   * count of (shard, index) pairs for the bookmark, the pairs, then the results. All that follows a
-   * false boolean. After a true one comes an error, and the call is repeated until its timeout.
-   */
-  SHARD_WRITE(50, 1, UNPINNED, UNPINNED),
+  /** The mutations follow the header, and the results follow the reply. */
+  SHARD_WRITE(50, 1, encodedBy("ShardWriteHeader"), encodedBy("ShardWriteReply")),
   RECLAIM_MEMORY(51, 1, EMPTY, EMPTY),
   /** The request is a {@code RequestIdentity} and a {@code ClaimVotes.Ballot}. */
   CLAIM_ID(
@@ -131,7 +125,7 @@ public enum MessageType {
   /** Shows whether a node is reachable. */
   CLAIM_PING(53, 1, EMPTY, EMPTY),
   /** Like {@link #SHARD_WRITE}, for a request that only its home shard decides. */
-  CLAIM_AND_WRITE(54, 1, UNPINNED, UNPINNED),
+  CLAIM_AND_WRITE(54, 1, encodedBy("ShardWriteHeader"), encodedBy("ShardWriteReply")),
   WITNESS_CLAIM(
       55, 1, fields("keyHigh:long keyLow:long bodyHash:int submissionId:int ballotId:long")),
   CLAIM_VOTE(56, 1, fields("ballotId:long term:varint isLeader:boolean")),

@@ -100,10 +100,9 @@ final class ClaimHandler {
 
   /** The claim precedes the write in one log, so it needs no commit of its own. */
   private void handleClaimAndWrite(Replica leader, Caller caller, WireReader request) {
-    RequestIdentity identity = RequestIdentity.decode(request);
+    ShardWriteHeader header = ShardWriteHeader.decode(request);
     WireWriter part = new WireWriter();
-    identity.encode(part);
-    part.writeBoolean(request.readBoolean() || claimId(leader, identity));
+    (claimId(leader, header.identity()) ? header.withReusedId() : header).encode(part);
     part.writeRaw(request.array(), request.position(), request.remaining());
     writeHandler.handleCall(leader, caller, new WireReader(part.toByteArray()));
   }

@@ -106,21 +106,21 @@ final class PendingReply implements Waiter {
   }
 
   private void sendReply(BitSet peerShards) {
-    WireWriter reply = caller.reply().writeBoolean(false);
-    reply.writeBoolean(outcome.identity().submissionId() != identity.submissionId());
-    reply.writeVarint(
-        stage == Stage.MIRRORS
-            ? TimeUnit.NANOSECONDS.toMicros(leader.getLoop().getNowNs() - mirrorsStartNs)
-            : 0);
-    reply.writeVarint(1L + peerShards.cardinality());
-    reply
-        .writeVarint(leader.getShard())
-        .writeVarint(BookmarkPositions.markDeciding(BookmarkPositions.getAppliedPosition(leader)));
-    for (int shard = peerShards.nextSetBit(0);
-        shard >= 0;
-        shard = peerShards.nextSetBit(shard + 1)) {
-      reply.writeVarint(shard).writeVarint(sender.getPeerIndex(shard));
+    long[] bookmarkPairs = new long[2 + 2 * peerShards.cardinality()];
+    bookmarkPairs[0] = leader.getShard();
+    bookmarkPairs[1] = BookmarkPositions.markDeciding(BookmarkPositions.getAppliedPosition(leader));
+    for (int index = 2, shard = -1; index < bookmarkPairs.length; index += 2) {
+      shard = peerShards.nextSetBit(shard + 1);
+      bookmarkPairs[index] = shard;
+      bookmarkPairs[index + 1] = sender.getPeerIndex(shard);
     }
+    boolean isDuplicate = outcome.identity().submissionId() != identity.submissionId();
+    long inHalfWaitNs = stage == Stage.MIRRORS ? leader.getLoop().getNowNs() - mirrorsStartNs : 0;
+
+    WireWriter reply = caller.reply();
+    new ShardWriteReply.Saved(
+            isDuplicate, TimeUnit.NANOSECONDS.toMicros(inHalfWaitNs), bookmarkPairs)
+        .encode(reply);
     results.writeTo(reply);
   }
 }

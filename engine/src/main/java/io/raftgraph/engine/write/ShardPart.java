@@ -62,14 +62,20 @@ final class ShardPart extends ShardCall {
 
   @Override
   protected void onReply(WireReader reply) {
-    boolean mustWait = reply.readBoolean();
-    if (mustWait) {
-      if (!operation.scheduleRetry(this)) {
-        onFailure(reply.readMessage(ErrorDetail.parser()));
+    switch (ShardWriteReply.decode(reply)) {
+      case ShardWriteReply.Retry retry -> {
+        if (!operation.scheduleRetry(this)) {
+          onFailure(retry.timeoutError());
+        }
       }
-      return;
+      case ShardWriteReply.Saved saved -> {
+        operation.recordReply(this, saved);
+        readResults(reply);
+      }
     }
-    operation.readReplyHeader(this, reply);
+  }
+
+  private void readResults(WireReader reply) {
     results = new ResultReader(new WireReader(reply.readRaw(reply.remaining())));
     Rejection rejection = results.rejection();
     if (rejection != null) {

@@ -127,13 +127,10 @@ final class ShardWriteHandler {
       caller.redirect();
       return;
     }
-    RequestIdentity identity = RequestIdentity.decode(request);
-    boolean isIdReused = request.readBoolean();
-    boolean awaitsInHalves = request.readBoolean();
-    AttemptTime attemptTime = AttemptTime.decode(request);
-    long deadlineNs = loop.getNowNs() + TimeUnit.MILLISECONDS.toNanos(request.readVarint());
-    long writerId = request.readVarint();
-    long writerEpoch = writerId == 0 ? 0 : request.readVarint();
+    ShardWriteHeader header = ShardWriteHeader.decode(request);
+    RequestIdentity identity = header.identity();
+    AttemptTime attemptTime = header.attemptTime();
+    long deadlineNs = loop.getNowNs() + TimeUnit.MILLISECONDS.toNanos(header.remainingMs());
     mutations.wrap(request.array(), request.position(), request.remaining());
     MutationSummary summary = MutationSummary.read(mutations, mutation, leader.getState());
     MirrorSender sender = mirrors.getSender(leader);
@@ -148,8 +145,8 @@ final class ShardWriteHandler {
     if (outcome != null && outcome.identity().bodyHash() == identity.bodyHash()) {
       duplicateCounter.increment();
       // A fenced writer may still learn its outcome.
-      var _ = WriterFences.acceptEpoch(leader, writerId, writerEpoch);
-    } else if (outcome != null || isIdReused || hasRefusal(leader, identity)) {
+      var _ = WriterFences.acceptEpoch(leader, header.writerId(), header.writerEpoch());
+    } else if (outcome != null || header.isIdReused() || hasRefusal(leader, identity)) {
       refuseReusedId(leader, caller, identity, attemptTime);
       return;
     } else {
@@ -169,7 +166,7 @@ final class ShardWriteHandler {
         requestRetry(caller, flushError);
         return;
       }
-      if (!WriterFences.acceptEpoch(leader, writerId, writerEpoch)) {
+      if (!WriterFences.acceptEpoch(leader, header.writerId(), header.writerEpoch())) {
         refuseFencedWriter(leader, caller);
         return;
       }
@@ -183,7 +180,7 @@ final class ShardWriteHandler {
           caller, Rejection.DELETION_IN_PROGRESS.createError("shard " + leader.getShard()));
       return;
     }
-    if (!awaitsInHalves) {
+    if (!header.awaitsInHalves()) {
       mirrors.getEarlyAcknowledgements(leader).removeNotifiedShards(summary.targetShards());
     }
     leader.awaitCommit(
@@ -208,11 +205,8 @@ final class ShardWriteHandler {
             "%s, and shards %s did not answer; retry later".formatted(message, missingShards));
   }
 
-  /**
-   * The coordinator repeats the call, and reports {@code timeoutError} at the request's timeout.
-   */
   private static void requestRetry(Caller caller, ErrorDetail timeoutError) {
-    caller.reply().writeBoolean(true).writeMessage(timeoutError);
+    new ShardWriteReply.Retry(timeoutError).encode(caller.reply());
   }
 
   /** Commits the refusal first, so that it also holds for an attempt whose claim was skipped. */

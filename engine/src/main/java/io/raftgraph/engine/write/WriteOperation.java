@@ -14,7 +14,6 @@ import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.MutationResult;
 import io.raftgraph.protocol.v1.WriteResponse;
-import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
@@ -149,24 +148,27 @@ final class WriteOperation {
   }
 
   void writeCallHeader(WireWriter output) {
-    requireNonNull(identity).encode(output);
-    output.writeBoolean(isIdReused).writeBoolean(awaitsInHalves);
-    attemptTime.encode(output);
     long remainingNs = Math.max(0, deadlineNs - coordinator.getLoop().getNowNs());
-    output.writeVarint(TimeUnit.NANOSECONDS.toMillis(remainingNs));
-    output.writeVarint(writerId);
-    if (writerId != 0) {
-      output.writeVarint(writerEpoch);
-    }
+    new ShardWriteHeader(
+            requireNonNull(identity),
+            isIdReused,
+            awaitsInHalves,
+            attemptTime,
+            TimeUnit.NANOSECONDS.toMillis(remainingNs),
+            writerId,
+            writerEpoch)
+        .encode(output);
   }
 
-  void readReplyHeader(ShardPart part, WireReader reply) {
+  void recordReply(ShardPart part, ShardWriteReply.Saved reply) {
     // Shards order concurrent copies of a request differently. One shard decides, so that exactly
     // one copy is not a duplicate.
-    isDuplicate |= reply.readBoolean() && part.getShard() == parts.getFirst().getShard();
-    context.attributeTime(RequestStage.IN_HALF, TimeUnit.MICROSECONDS.toNanos(reply.readVarint()));
-    for (int count = reply.readVarint32(); count > 0; count--) {
-      bookmark.addIndex(reply.readVarint32(), reply.readVarint());
+    isDuplicate |= reply.isDuplicate() && part.getShard() == parts.getFirst().getShard();
+    context.attributeTime(
+        RequestStage.IN_HALF, TimeUnit.MICROSECONDS.toNanos(reply.inHalfWaitUs()));
+    long[] pairs = reply.bookmarkPairs();
+    for (int index = 0; index < pairs.length; index += 2) {
+      bookmark.addIndex((int) pairs[index], pairs[index + 1]);
     }
   }
 

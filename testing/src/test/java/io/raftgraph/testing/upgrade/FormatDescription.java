@@ -20,6 +20,7 @@ import io.raftgraph.engine.verify.VerifySamples;
 import io.raftgraph.engine.wire.Format;
 import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.engine.wire.SystemKeys;
+import io.raftgraph.engine.write.WriteSamples;
 import io.raftgraph.graph.state.GraphSamples;
 import io.raftgraph.graph.traversal.ReadSamples;
 import io.raftgraph.protocol.v1.Change;
@@ -80,6 +81,7 @@ final class FormatDescription {
     StorageSamples.addTo(samples);
     IndexStoreSamples.addTo(samples);
     VerifySamples.addTo(samples);
+    WriteSamples.addTo(samples);
 
     samples.listLines().forEach(lines::add);
     for (MessageType type : MessageType.values()) {
