@@ -53,4 +53,5 @@ The simulator's next release differs only in its range of levels, and it has no 
 
 `RollingUpgradeIT` compiles six edited source files and puts them first on the class path, so the product has no switch for it. A second checkout would add a Maven build to the test.
 It restarts three nodes ten times under checked load, and took 39 to 67 s on a busy machine. One run had 50,774 operations, of which none failed.
+With the snapshot format not bound to the level, it fails at the first rollback.
 A node exited 100 to 135 ms after SIGTERM. Requests that began during a stop took at most about 210 ms, so none waited for an election timeout. The slowest, at 730 to 820 ms, met a newly started JVM.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.raftgraph.engine.wire.FeatureRange;
 import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.protocol.v1.NodeInfo;
 import io.raftgraph.server.config.HostPort;
@@ -31,6 +32,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PeerTransportTest {
   private static final long CLUSTER_ID = 42;
@@ -239,6 +242,35 @@ class PeerTransportTest {
         () -> outcome.complete("closed"));
 
     assertThat(outcome.join()).isEqualTo("closed");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, accepted", "1, closed"})
+  void peerIsRefusedIfItsClusterHasAnUnsupportedLevel(
+      int excessLevelCount, String expectedOutcome) {
+    CompletableFuture<String> outcome = new CompletableFuture<>();
+    int level = FeatureRange.SUPPORTED.max() + excessLevelCount;
+    second.sockets.setFeatureLevel(level);
+    PeerHello hello =
+        new PeerHello(
+            PeerHello.Purpose.BULK,
+            second.sockets.getConfig().getClusterName(),
+            CLUSTER_ID,
+            2,
+            1,
+            0,
+            addresses.get(2),
+            new FeatureRange(1, level),
+            0);
+
+    second.sockets.dial(
+        second.loops.get(0).getIoLoop(),
+        HostPort.parse(addresses.get(1)),
+        hello,
+        (_, _) -> outcome.complete("accepted"),
+        () -> outcome.complete("closed"));
+
+    assertThat(outcome.join()).isEqualTo(expectedOutcome);
   }
 
   @Test
