@@ -52,6 +52,7 @@ final class BatchStream extends ClientCall.Listener<byte[]> {
   private final Listener listener;
   private final WireWriter message = new WireWriter();
   private boolean cancelled;
+  private boolean acceptsRanks;
 
   BatchStream(Channel channel, Listener listener) {
     this.listener = listener;
@@ -72,9 +73,11 @@ final class BatchStream extends ClientCall.Listener<byte[]> {
     }
     int callStart = message.beginDelimitedField(BatchRequest.CALLS_FIELD_NUMBER);
     message.writeVarintField(BatchCall.ID_FIELD_NUMBER, callId);
-    message.writeVarintField(BatchCall.RANK_FIELD_NUMBER, pending.getRank());
-    if (pending.wasOverloaded()) {
-      message.writeVarintField(BatchCall.WAS_REFUSED_FIELD_NUMBER, 1);
+    if (acceptsRanks) {
+      message.writeVarintField(BatchCall.RANK_FIELD_NUMBER, pending.getRank());
+      if (pending.wasOverloaded()) {
+        message.writeVarintField(BatchCall.WAS_REFUSED_FIELD_NUMBER, 1);
+      }
     }
     if (pending.isGroup()) {
       int groupStart = message.beginDelimitedField(BatchCall.MULTI_READ_FIELD_NUMBER);
@@ -134,6 +137,7 @@ final class BatchStream extends ClientCall.Listener<byte[]> {
         case BatchResponse.INDEX_DECLARED_FIELD_NUMBER ->
             isIndexDeclared = reader.readVarint() != 0;
         case BatchResponse.INDEX_READY_FIELD_NUMBER -> isIndexReady = reader.readVarint() != 0;
+        case BatchResponse.ACCEPTS_RANKS_FIELD_NUMBER -> acceptsRanks = reader.readVarint() != 0;
         case BatchResponse.BUSY_FIELD_NUMBER -> isBusy = reader.readVarint() != 0;
         default -> reader.skipField(tag);
       }

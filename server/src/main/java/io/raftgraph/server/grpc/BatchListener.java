@@ -273,6 +273,7 @@ final class BatchListener extends ServerCall.Listener<byte[]> {
         loop.getEngine().getClock().getSynchronizedTimeMs());
     response.writeVarintField(
         BatchResponse.ROUTING_VERSION_FIELD_NUMBER, engineLoop.getTopology().getRoutingVersion());
+    response.writeVarintField(BatchResponse.ACCEPTS_RANKS_FIELD_NUMBER, 1);
     if (loop.isBusy()) {
       response.writeVarintField(BatchResponse.BUSY_FIELD_NUMBER, 1);
     }
