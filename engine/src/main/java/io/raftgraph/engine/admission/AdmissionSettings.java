@@ -15,7 +15,7 @@ public final class AdmissionSettings {
   public static final Setting<Duration> TARGET_LATENCY =
       Setting.ofDuration(
           "admission.target_latency",
-          "13ms",
+          "25ms",
           "The mean latency of reads or of writes above which a node with saturated event loops sheds load. A higher value gives more throughput.");
   public static final Setting<Duration> BULK_TARGET_DELAY =
       Setting.ofDuration(

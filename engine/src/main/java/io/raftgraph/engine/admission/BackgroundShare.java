@@ -9,7 +9,7 @@ import io.raftgraph.engine.runtime.Node;
  * delay as bulk requests. Thread-safe.
  */
 public final class BackgroundShare {
-  private static final double MIN_SHARE = 1.0 / 8;
+  private static final double MIN_SHARE = 1.0 / 4;
 
   private final ClusterLoad load;
   private final double targetDelayNs;

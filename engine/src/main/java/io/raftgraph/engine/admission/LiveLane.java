@@ -38,8 +38,11 @@ final class LiveLane {
   private static final int READS_PER_WRITE = 3;
   private static final int LIVE_REQUESTS_PER_DEFERRED = 16;
 
-  /** Outside their turn, deferred requests may raise the load to this share of the target. */
-  private static final double SPARE_LOAD_RATIO = 0.7;
+  /**
+   * The share of the target latency that applies while {@link Throughput#isExpendable}, and that
+   * deferred requests may cause outside their turn.
+   */
+  private static final double LOW_LATENCY_SHARE = 0.5;
 
   /** About as many as get their turn within {@link #MAX_DEFERRED_WAIT_NS}. */
   private static final int DEFERRED_REQUESTS_PER_SLOT = 8;
@@ -51,6 +54,7 @@ final class LiveLane {
 
   private final MeanLatency readLatency;
   private final MeanLatency writeLatency;
+  private final Throughput throughput = new Throughput();
   private final long writeAllowance;
   private final ActiveCount activeRequests = new ActiveCount(ActiveCount.EPOCH_NS);
   private final ActiveCount allowanceWrites = new ActiveCount(ActiveCount.EPOCH_NS);
@@ -93,6 +97,7 @@ final class LiveLane {
 
   void onRequestEnded(ScheduledRequest request) {
     (request.isWrite ? writeLatency : readLatency).addSample(nowNs - request.timeNs);
+    throughput.recordEnd();
   }
 
   /**
@@ -101,8 +106,14 @@ final class LiveLane {
    */
   void updateWindows(long saturatedDelayNs) {
     double latencyRatio = Math.max(readLatency.takeRatio(), writeLatency.takeRatio());
-    double loadRatio = Math.min(latencyRatio, saturatedDelayNs / MIN_CONGESTED_DELAY_NS);
-    spareWindow.update(loadRatio / SPARE_LOAD_RATIO);
+    double delayRatio = saturatedDelayNs / MIN_CONGESTED_DELAY_NS;
+    double strictRatio = Math.min(delayRatio, latencyRatio / LOW_LATENCY_SHARE);
+    throughput.endPeriod();
+    double loadRatio =
+        window.isReduced() && throughput.isExpendable()
+            ? strictRatio
+            : Math.min(delayRatio, latencyRatio);
+    spareWindow.update(strictRatio);
     spareWindow.setValue(Math.min(spareWindow.getValue(), 2.0 * peakActiveCount + MIN_WINDOW));
     latePeriodCount = loadRatio > 1 ? latePeriodCount + 1 : 0;
     if (latePeriodCount >= (isOverloaded() ? 1 : MIN_OVERLOAD_PERIOD_COUNT)) {
@@ -111,7 +122,7 @@ final class LiveLane {
       window.update(loadRatio);
       // If even the least window misses the target, as on a cold JVM, only throughput is left to
       // lose.
-      window.setValue(Math.max(window.getValue(), MIN_WINDOW * latencyRatio));
+      window.setValue(Math.max(window.getValue(), MIN_WINDOW * latencyRatio / LOW_LATENCY_SHARE));
       sheddingEndNs = nowNs + SHEDDING_MEMORY_NS;
     } else if (latePeriodCount == 0) {
       window.update(loadRatio);
@@ -121,7 +132,11 @@ final class LiveLane {
 
   /** Makes {@code request} active, unless it has to be queued. */
   boolean tryActivate(ScheduledRequest request) {
-    if (isOverloaded() || request.priority != RequestPriority.LIVE) {
+    if (request.priority != RequestPriority.LIVE) {
+      return false;
+    }
+    throughput.recordArrival();
+    if (isOverloaded()) {
       return false;
     }
     if (request.isWrite && allowanceWrites.getCount(nowNs) < writeAllowance) {

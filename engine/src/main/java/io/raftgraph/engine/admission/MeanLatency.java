@@ -3,7 +3,7 @@ package io.raftgraph.engine.admission;
 /** The mean latency of one kind of request in one period. Not thread-safe. */
 final class MeanLatency {
   /** Caps each sample, so that a few large or stalled requests change little. */
-  private static final int MAX_SAMPLE_RATIO = 4;
+  private static final int MAX_SAMPLE_RATIO = 3;
 
   private final long targetNs;
   private long sumNs;

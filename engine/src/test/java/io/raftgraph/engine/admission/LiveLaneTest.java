@@ -17,9 +17,10 @@ class LiveLaneTest {
   private static final long MILLISECOND_NS = 1_000_000;
   private static final int MAX_WINDOW = 100;
 
-  private final LiveLane lane = new LiveLane(10 * MILLISECOND_NS, MAX_WINDOW);
+  private final LiveLane lane = new LiveLane(18 * MILLISECOND_NS, MAX_WINDOW);
   private final List<FakeRequest> activeRequests = new ArrayList<>();
   private long nowNs;
+  private int excessCountPerPeriod;
 
   @Test
   void burstIsServedInArrivalOrderAndWritesBypassIt() {
@@ -55,8 +56,8 @@ class LiveLaneTest {
 
   @Test
   void windowShrinksInAnOverloadAndReturnsAfterIt() {
-    runPeriods(60, 5, 13);
-    assertThat(lane.getWindow()).isLessThan(MAX_WINDOW / 2);
+    runPeriods(60, 5, 21);
+    assertThat(lane.getWindow()).isLessThan(MAX_WINDOW * 2 / 3);
     assertThat(lane.isOverloaded()).isTrue();
 
     runPeriods(10, 0, 5);
@@ -66,14 +67,30 @@ class LiveLaneTest {
 
   @Test
   void unreachableTargetKeepsALargerWindow() {
-    runPeriods(60, 5, 24);
+    runPeriods(60, 5, 21);
+    int window = lane.getWindow();
 
-    assertThat(lane.getWindow()).isBetween(MAX_WINDOW / 2, MAX_WINDOW - 1);
+    runPeriods(1, 5, 25);
+
+    assertThat(lane.getWindow()).isGreaterThan(window);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false", "300, true"})
+  void latencyBelowTheTargetIsLoweredOnlyIfManyRequestsAreShedAnyway(
+      int excessCount, boolean isReduced) {
+    runPeriods(10, 5, 24);
+    excessCountPerPeriod = excessCount;
+
+    runPeriods(60, 5, 15);
+
+    assertThat(lane.getWindow() < MAX_WINDOW).isEqualTo(isReduced);
+    assertThat(lane.getWindow()).isGreaterThan(MAX_WINDOW / 3);
   }
 
   @Test
   void overloadedLaneStartsTheHighestRanksOfReadsAndWritesAndSomeDeferredRequests() {
-    runPeriods(60, 5, 13);
+    runPeriods(60, 5, 21);
     for (int rank = 1; rank <= 63; rank++) {
       submitRequest(LIVE, rank, false);
       submitRequest(LIVE, rank, true);
@@ -82,11 +99,11 @@ class LiveLaneTest {
 
     lane.startRequests();
 
-    assertThat(activeRequests).hasSize(lane.getWindow()).allMatch(request -> request.rank > 35);
-    assertThat(activeRequests).filteredOn(request -> request.isWrite).hasSizeBetween(6, 9);
+    assertThat(activeRequests).hasSize(lane.getWindow()).allMatch(request -> request.rank > 15);
+    assertThat(activeRequests).filteredOn(request -> request.isWrite).hasSizeBetween(12, 16);
     assertThat(activeRequests)
         .filteredOn(request -> request.priority == DEFERRED)
-        .hasSizeBetween(1, 2);
+        .hasSizeBetween(3, 4);
   }
 
   @Test
@@ -120,7 +137,7 @@ class LiveLaneTest {
 
   private void runPeriods(int periodCount, int delayMs, int latencyMs) {
     for (int period = 0; period < periodCount; period++) {
-      submitReads(lane.getWindow());
+      submitReads(lane.getWindow() + excessCountPerPeriod);
       lane.startRequests();
       advanceTime(latencyMs * MILLISECOND_NS);
       finishRequests();
