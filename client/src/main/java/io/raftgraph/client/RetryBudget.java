@@ -30,6 +30,11 @@ final class RetryBudget {
     tokenCount = (int) Math.min(MAX_TOKEN_COUNT, tokenCount + earnedCount);
   }
 
+  /** Makes a successful retry free, so that a backlog drains even without new calls. */
+  void refundRetry() {
+    tokenCount = Math.min(MAX_TOKEN_COUNT, tokenCount + TOKENS_PER_RETRY);
+  }
+
   boolean tryAcquireRetry() {
     if (tokenCount < TOKENS_PER_RETRY) {
       return false;

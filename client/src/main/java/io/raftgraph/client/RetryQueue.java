@@ -21,6 +21,12 @@ final class RetryQueue {
   /** The additional delay of a refused read that exceeds the {@link RetryBudget}. */
   private static final long UNBUDGETED_RETRY_DELAY_MS = 1000;
 
+  /**
+   * Slows the timers of refused calls to about 100 attempts a second, because those of many clients
+   * would otherwise exceed the new calls of an overloaded cluster.
+   */
+  private static final int REFUSED_PACING_FACTOR = 20;
+
   private final ScheduledExecutorService loop;
   private final LongSupplier clockMs;
   private final Consumer<PendingCall> onResumed;
@@ -74,6 +80,9 @@ final class RetryQueue {
     }
     if (call.needsResult()) {
       budget.recordSuccess(clockMs.getAsLong());
+      if (call.wasOverloaded()) {
+        budget.refundRetry();
+      }
       resumeBudgetedCalls();
     }
   }
@@ -85,7 +94,9 @@ final class RetryQueue {
   }
 
   private void awaitBudget(PendingCall call) {
-    long delayMs = drawPacingDelayMs() + (call.isRead() ? UNBUDGETED_RETRY_DELAY_MS : 0);
+    long delayMs =
+        REFUSED_PACING_FACTOR * drawPacingDelayMs()
+            + (call.isRead() ? UNBUDGETED_RETRY_DELAY_MS : 0);
     long remainingMs = call.getRemainingRetryMs(clockMs.getAsLong());
     if (delayMs < remainingMs) {
       setTimer(call, delayMs, () -> resumeCall(call));

@@ -80,6 +80,19 @@ class RetryQueueTest {
     assertThat(queue.removeAllCalls()).isEmpty();
   }
 
+  @Test
+  void timersOfRefusedCallsAreSlowAndSuccessfulRetriesDrainTheBacklog() {
+    refuseReads(2000);
+    advanceTime(2000);
+    assertThat(resumedCalls.size()).isBetween(20, 600);
+
+    for (int index = 0; index < resumedCalls.size(); index++) {
+      queue.recordSuccess(resumedCalls.get(index));
+    }
+
+    assertThat(resumedCalls).hasSize(2000);
+  }
+
   /** Returns after the backoff of the reads. */
   private List<PendingCall> refuseReads(int count) {
     List<PendingCall> reads = Stream.generate(RetryQueueTest::createRead).limit(count).toList();

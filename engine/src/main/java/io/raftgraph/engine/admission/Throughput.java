@@ -33,8 +33,9 @@ final class Throughput {
   }
 
   /**
-   * Returns whether throughput may be traded for latency: the demand is far out of reach anyway, and
-   * most of the peak remains. Otherwise the smaller batches would sustain the overload themselves.
+   * Returns whether throughput may be traded for latency: the demand is far out of reach anyway,
+   * and most of the peak remains. Otherwise the smaller batches would sustain the overload
+   * themselves.
    */
   boolean isExpendable() {
     return endRate < MAX_DEMAND_SHARE * arrivalRate && endRate > MIN_PEAK_SHARE * peakEndRate;
