@@ -96,7 +96,7 @@ public final class Engine implements AutoCloseable {
             PROBES_PER_ELECTION_TIMEOUT));
     BackgroundScheduler scheduler =
         new BackgroundScheduler(platform, new BackgroundShare(node)::getShare);
-    schedulersByLoop = node.getLoops().stream().map(RequestScheduler::new).toList();
+    schedulersByLoop = RequestScheduler.createSchedulers(node);
     replicas = new NodeReplicas(node, scheduler);
     if (founderState != null) {
       // In this order, a node that restarts with the map also remembers that it is a founder.

@@ -28,10 +28,6 @@ public final class AdaptiveLimit {
     return value;
   }
 
-  boolean isReduced() {
-    return value < maxValue;
-  }
-
   /** Adjusts the limit to one period, whose delay was {@code loadRatio} times the target. */
   public void update(double loadRatio) {
     double error = (1 - loadRatio) / Math.max(1, loadRatio);

@@ -6,30 +6,18 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The live and the deferred requests of one loop, and the window of those that may be active.
+ * The live and the deferred requests of one loop.
  *
- * <p>Normally the window is at its maximum, writes have an allowance of their own, and a burst is
- * served in arrival order. A lasting delay shrinks the window. Reads and writes then share it, and
- * the highest ranks go first, so those that start have hardly waited, and all nodes shed the
- * requests of the same operations. Confined to one loop.
+ * <p>Normally the {@link LiveWindow} is at its maximum, writes have an allowance of their own, and
+ * a burst is served in arrival order. A lasting delay shrinks the window. Reads and writes then
+ * share it, and the highest ranks go first, so those that start have hardly waited, and all nodes
+ * shed the requests of the same operations. Confined to one loop.
  */
 final class LiveLane {
   /** A live request that has waited this long is probably late either way, and is deferred. */
   static final long MAX_LIVE_WAIT_NS = TimeUnit.MILLISECONDS.toNanos(24);
 
   static final long MAX_DEFERRED_WAIT_NS = TimeUnit.SECONDS.toNanos(1);
-
-  /** With a shorter delay of saturated loops, a smaller window would not lower the latency. */
-  private static final double MIN_CONGESTED_DELAY_NS = TimeUnit.MICROSECONDS.toNanos(1500);
-
-  /** Keeps the pipeline of a write full, whatever else delays the loops. */
-  private static final int MIN_WINDOW = 24;
-
-  /** A shorter run of periods above the target delay is a burst, which needs the whole window. */
-  private static final int MIN_OVERLOAD_PERIOD_COUNT = 6;
-
-  /** For how long one sign of an overload orders the requests by rank. */
-  private static final long SHEDDING_MEMORY_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** Leaves room for all writes that arrive during a failover. */
   private static final long WRITE_ALLOWANCE_FACTOR = 4;
@@ -38,23 +26,10 @@ final class LiveLane {
   private static final int READS_PER_WRITE = 3;
   private static final int LIVE_REQUESTS_PER_DEFERRED = 16;
 
-  /**
-   * The share of the target latency that applies while {@link Throughput#isExpendable}, and that
-   * deferred requests may cause outside their turn.
-   */
-  private static final double LOW_LATENCY_SHARE = 0.5;
-
   /** About as many as get their turn within {@link #MAX_DEFERRED_WAIT_NS}. */
   private static final int DEFERRED_REQUESTS_PER_SLOT = 8;
 
-  private final AdaptiveLimit window;
-
-  /** Outside its turn, a deferred request starts only while fewer requests are active. */
-  private final AdaptiveLimit spareWindow;
-
-  private final MeanLatency readLatency;
-  private final MeanLatency writeLatency;
-  private final Throughput throughput = new Throughput();
+  private final LiveWindow window;
   private final long writeAllowance;
   private final ActiveCount activeRequests = new ActiveCount(ActiveCount.EPOCH_NS);
   private final ActiveCount allowanceWrites = new ActiveCount(ActiveCount.EPOCH_NS);
@@ -64,17 +39,14 @@ final class LiveLane {
   private final Consumer<ScheduledRequest> onWaitExceeded = this::deferLateRequest;
   private long nowNs;
   private long sheddingEndNs;
-  private int latePeriodCount;
-  private int peakActiveCount;
+  private LiveSamples samples = new LiveSamples();
+  private boolean hasBacklog;
   private int readsSinceWrite;
   private int startsSinceDeferred;
 
-  LiveLane(long targetLatencyNs, int maxWindow) {
-    window = new AdaptiveLimit(MIN_WINDOW, maxWindow);
-    spareWindow = new AdaptiveLimit(MIN_WINDOW / 2.0, maxWindow);
-    readLatency = new MeanLatency(targetLatencyNs);
-    writeLatency = new MeanLatency(targetLatencyNs);
-    writeAllowance = WRITE_ALLOWANCE_FACTOR * maxWindow;
+  LiveLane(LiveWindow window) {
+    this.window = window;
+    writeAllowance = WRITE_ALLOWANCE_FACTOR * window.getMaxSize();
   }
 
   /** Must precede the other calls whenever the time has changed. */
@@ -83,12 +55,11 @@ final class LiveLane {
   }
 
   int getWindow() {
-    return (int) window.getValue();
+    return window.getSize();
   }
 
-  /** Returns whether the window is reduced, and holds live requests back. */
   boolean isOverloaded() {
-    return window.isReduced() && isShedding();
+    return window.isOverloaded(nowNs);
   }
 
   boolean hasQueuedRequest() {
@@ -96,38 +67,13 @@ final class LiveLane {
   }
 
   void onRequestEnded(ScheduledRequest request) {
-    (request.isWrite ? writeLatency : readLatency).addSample(nowNs - request.timeNs);
-    throughput.recordEnd();
+    samples.addLatency(request.isWrite, Math.min(nowNs - request.timeNs, window.getMaxSampleNs()));
   }
 
-  /**
-   * Adjusts the windows to one period. Either signal alone would mislead: a distant replica or a
-   * large read makes requests slow on idle loops, and requests of few hops are fast on busy ones.
-   */
-  void updateWindows(long saturatedDelayNs) {
-    double latencyRatio = Math.max(readLatency.takeRatio(), writeLatency.takeRatio());
-    double delayRatio = saturatedDelayNs / MIN_CONGESTED_DELAY_NS;
-    double strictRatio = Math.min(delayRatio, latencyRatio / LOW_LATENCY_SHARE);
-    throughput.endPeriod();
-    double loadRatio =
-        window.isReduced() && throughput.isExpendable()
-            ? strictRatio
-            : Math.min(delayRatio, latencyRatio);
-    spareWindow.update(strictRatio);
-    spareWindow.setValue(Math.min(spareWindow.getValue(), 2.0 * peakActiveCount + MIN_WINDOW));
-    latePeriodCount = loadRatio > 1 ? latePeriodCount + 1 : 0;
-    if (latePeriodCount >= (isOverloaded() ? 1 : MIN_OVERLOAD_PERIOD_COUNT)) {
-      // The unused part of the window causes no delay, so its reduction would change nothing.
-      window.setValue(Math.min(window.getValue(), peakActiveCount));
-      window.update(loadRatio);
-      // If even the least window misses the target, as on a cold JVM, only throughput is left to
-      // lose.
-      window.setValue(Math.max(window.getValue(), MIN_WINDOW * latencyRatio / LOW_LATENCY_SHARE));
-      sheddingEndNs = nowNs + SHEDDING_MEMORY_NS;
-    } else if (latePeriodCount == 0) {
-      window.update(loadRatio);
-    }
-    peakActiveCount = 0;
+  void endPeriod(long saturatedDelayNs, boolean arePeersOverloaded) {
+    window.addPeriod(nowNs, samples, hasBacklog, saturatedDelayNs, arePeersOverloaded);
+    samples = new LiveSamples();
+    hasBacklog = false;
   }
 
   /** Makes {@code request} active, unless it has to be queued. */
@@ -135,7 +81,7 @@ final class LiveLane {
     if (request.priority != RequestPriority.LIVE) {
       return false;
     }
-    throughput.recordArrival();
+    samples.arrivalCount++;
     if (isOverloaded()) {
       return false;
     }
@@ -176,10 +122,8 @@ final class LiveLane {
       activateRequest(activeRequests, request);
       request.startQueued();
     }
-    peakActiveCount = Math.max(peakActiveCount, usedCount);
-    if (window.isReduced() && hasLiveRequest()) {
-      sheddingEndNs = nowNs + SHEDDING_MEMORY_NS;
-    }
+    samples.peakActiveCount = Math.max(samples.peakActiveCount, usedCount);
+    hasBacklog |= hasLiveRequest();
   }
 
   /** Removes the queued request that matters least. Returns null if there is none. */
@@ -195,7 +139,7 @@ final class LiveLane {
   private @Nullable ScheduledRequest removeNextRequest(int usedCount) {
     if (!deferredRequests.isEmpty()
         && (startsSinceDeferred >= LIVE_REQUESTS_PER_DEFERRED
-            || (!hasLiveRequest() && usedCount < spareWindow.getValue()))) {
+            || (!hasLiveRequest() && usedCount < window.getSpareSize()))) {
       startsSinceDeferred = -1;
       return deferredRequests.remove();
     }
@@ -212,12 +156,14 @@ final class LiveLane {
   private void activateRequest(ActiveCount count, ScheduledRequest request) {
     count.addRequest(request, nowNs);
     startsSinceDeferred = Math.min(startsSinceDeferred + 1, LIVE_REQUESTS_PER_DEFERRED);
-    peakActiveCount =
-        Math.max(peakActiveCount, activeRequests.getCount(nowNs) + allowanceWrites.getCount(nowNs));
+    samples.peakActiveCount =
+        Math.max(
+            samples.peakActiveCount,
+            activeRequests.getCount(nowNs) + allowanceWrites.getCount(nowNs));
   }
 
   private void deferLateRequest(ScheduledRequest request) {
-    sheddingEndNs = nowNs + SHEDDING_MEMORY_NS;
+    sheddingEndNs = nowNs + LiveWindow.SHEDDING_MEMORY_NS;
     deferRequest(request);
   }
 
@@ -238,6 +184,6 @@ final class LiveLane {
   }
 
   private boolean isShedding() {
-    return nowNs < sheddingEndNs;
+    return nowNs < sheddingEndNs || isOverloaded();
   }
 }

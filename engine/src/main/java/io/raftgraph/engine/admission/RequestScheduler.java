@@ -3,8 +3,10 @@ package io.raftgraph.engine.admission;
 import io.micrometer.core.instrument.Gauge;
 import io.raftgraph.engine.runtime.ClusterLoad;
 import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.Node;
 import io.raftgraph.engine.runtime.Settings;
 import io.raftgraph.protocol.RequestRanks;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -31,13 +33,13 @@ public final class RequestScheduler {
   private boolean hasFreedSlot;
   private boolean isPollScheduled;
 
-  public RequestScheduler(EngineLoop loop) {
+  private RequestScheduler(EngineLoop loop, LiveWindow liveWindow) {
     this.loop = loop;
     this.load = loop.getNode().getLoad();
-    Settings settings = loop.getSettings();
-    int maxWindow = settings.get(AdmissionSettings.MAX_ACTIVE_REQUESTS);
-    liveLane = new LiveLane(settings.get(AdmissionSettings.TARGET_LATENCY).toNanos(), maxWindow);
-    bulkLane = new BulkLane(AdmissionSettings.getBulkTargetDelayNs(settings), maxWindow);
+    liveLane = new LiveLane(liveWindow);
+    bulkLane =
+        new BulkLane(
+            AdmissionSettings.getBulkTargetDelayNs(loop.getSettings()), liveWindow.getMaxSize());
     String loopTag = Integer.toString(loop.getIndex());
     Gauge.builder("raftgraph.admission.window", liveLane::getWindow)
         .tags("loop", loopTag, "priority", "live")
@@ -45,6 +47,16 @@ public final class RequestScheduler {
     Gauge.builder("raftgraph.admission.window", bulkLane::getWindow)
         .tags("loop", loopTag, "priority", "bulk")
         .register(loop.getMeterRegistry());
+  }
+
+  /** Returns the schedulers of {@code node} by loop index. */
+  public static List<RequestScheduler> createSchedulers(Node node) {
+    Settings settings = node.getConfig().settings();
+    LiveWindow liveWindow =
+        new LiveWindow(
+            settings.get(AdmissionSettings.TARGET_LATENCY).toNanos(),
+            settings.get(AdmissionSettings.MAX_ACTIVE_REQUESTS));
+    return node.getLoops().stream().map(loop -> new RequestScheduler(loop, liveWindow)).toList();
   }
 
   /**
@@ -116,9 +128,9 @@ public final class RequestScheduler {
     if (nowNs < nextUpdateNs) {
       return;
     }
-    nextUpdateNs = nowNs + ClusterLoad.PERIOD_NS;
+    nextUpdateNs = (nowNs / ClusterLoad.PERIOD_NS + 1) * ClusterLoad.PERIOD_NS;
     hasLiveRequestInPeriod = false;
-    liveLane.updateWindows(load.getSaturatedDelayNs(nowNs));
+    liveLane.endPeriod(load.getSaturatedDelayNs(nowNs), load.arePeersOverloaded());
     bulkLane.updateWindow(nowNs, load.getDelayNs(nowNs), load.hasLiveTraffic(nowNs));
     if (liveLane.isOverloaded() || bulkLane.isRunningUnthrottled(nowNs)) {
       load.recordOverload(nowNs);

@@ -10,26 +10,14 @@ final class Throughput {
   private static final double MIN_PEAK_SHARE = 0.7;
   private static final double MAX_DEMAND_SHARE = 0.75;
 
-  private int arrivalCount;
-  private int endCount;
   private double arrivalRate;
   private double endRate;
   private double peakEndRate;
 
-  void recordArrival() {
-    arrivalCount++;
-  }
-
-  void recordEnd() {
-    endCount++;
-  }
-
-  void endPeriod() {
+  void addPeriod(int arrivalCount, int endCount) {
     arrivalRate += SMOOTHING_WEIGHT * (arrivalCount - arrivalRate);
     endRate += SMOOTHING_WEIGHT * (endCount - endRate);
     peakEndRate = Math.max(endRate, PEAK_DECAY * peakEndRate);
-    arrivalCount = 0;
-    endCount = 0;
   }
 
   /**

@@ -21,15 +21,20 @@ public final class ClusterLoad {
   private static final long OVERLOAD_MEMORY_NS = TimeUnit.SECONDS.toNanos(2);
 
   /** The load of one node, as its probes carry it. */
-  record Report(long delayNs, long saturatedDelayNs, boolean hasLiveTraffic) {
-    static final Report IDLE = new Report(0, 0, false);
+  record Report(long delayNs, long saturatedDelayNs, boolean hasLiveTraffic, boolean isOverloaded) {
+    static final Report IDLE = new Report(0, 0, false, false);
 
     static Report read(WireReader input) {
-      return new Report(input.readVarint(), input.readVarint(), input.readBoolean());
+      return new Report(
+          input.readVarint(), input.readVarint(), input.readBoolean(), input.readBoolean());
     }
 
     void write(WireWriter output) {
-      output.writeVarint(delayNs).writeVarint(saturatedDelayNs).writeBoolean(hasLiveTraffic);
+      output
+          .writeVarint(delayNs)
+          .writeVarint(saturatedDelayNs)
+          .writeBoolean(hasLiveTraffic)
+          .writeBoolean(isOverloaded);
     }
   }
 
@@ -75,6 +80,11 @@ public final class ClusterLoad {
     overloadTimeNs = nowNs;
   }
 
+  /** Returns whether at least half of the peers are {@linkplain #isOverloaded overloaded}. */
+  public boolean arePeersOverloaded() {
+    return peerLoad.isOverloaded();
+  }
+
   public boolean isOverloaded(long nowNs) {
     return nowNs - overloadTimeNs < OVERLOAD_MEMORY_NS;
   }
@@ -87,7 +97,7 @@ public final class ClusterLoad {
       delayNs = Math.max(delayNs, loopDelay.getDelayNs(nowNs));
       saturatedDelayNs = Math.max(saturatedDelayNs, loopDelay.getSaturatedDelayNs(nowNs));
     }
-    return new Report(delayNs, saturatedDelayNs, hasOwnLiveTraffic(nowNs));
+    return new Report(delayNs, saturatedDelayNs, hasOwnLiveTraffic(nowNs), isOverloaded(nowNs));
   }
 
   private boolean hasOwnLiveTraffic(long nowNs) {
@@ -99,7 +109,8 @@ public final class ClusterLoad {
         new Report(
             computeLowerMedian(reports, Report::delayNs),
             computeLowerMedian(reports, Report::saturatedDelayNs),
-            reports.stream().anyMatch(Report::hasLiveTraffic));
+            reports.stream().anyMatch(Report::hasLiveTraffic),
+            2 * reports.stream().filter(Report::isOverloaded).count() >= reports.size());
   }
 
   private static long computeLowerMedian(List<Report> reports, ToLongFunction<Report> getValue) {

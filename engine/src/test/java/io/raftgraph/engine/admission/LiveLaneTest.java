@@ -17,7 +17,7 @@ class LiveLaneTest {
   private static final long MILLISECOND_NS = 1_000_000;
   private static final int MAX_WINDOW = 100;
 
-  private final LiveLane lane = new LiveLane(18 * MILLISECOND_NS, MAX_WINDOW);
+  private final LiveLane lane = new LiveLane(new LiveWindow(18 * MILLISECOND_NS, MAX_WINDOW));
   private final List<FakeRequest> activeRequests = new ArrayList<>();
   private long nowNs;
   private int excessCountPerPeriod;
@@ -142,7 +142,7 @@ class LiveLaneTest {
       advanceTime(latencyMs * MILLISECOND_NS);
       finishRequests();
       advanceTime(ClusterLoad.PERIOD_NS - latencyMs * MILLISECOND_NS);
-      lane.updateWindows(delayMs * MILLISECOND_NS);
+      lane.endPeriod(delayMs * MILLISECOND_NS, true);
     }
   }
 
