@@ -49,6 +49,6 @@ public final class LoadMonitor {
     long newRequestCount = loops.stream().mapToLong(ServerLoop::getRequestCount).sum();
     rateTrigger.addSample(elapsedNs, newRequestCount - requestCount, utilization);
     requestCount = newRequestCount;
-    pacer.setRequestRate(rateTrigger.getRequestRate() / loops.size(), rateTrigger.isActive());
+    pacer.setRateHigh(rateTrigger.isActive());
   }
 }

@@ -17,11 +17,11 @@ public final class Pacer {
   /** The unanswered requests from which the node counts as busy. */
   private static final int MIN_CONCURRENCY = 24;
 
-  /** The requests per second and loop from which cycles are a whole interval apart. */
-  private static final double FULL_INTERVAL_RATE = 2500;
+  /** The utilization from which cycles are a whole interval apart. */
+  private static final double FULL_INTERVAL_UTILIZATION = 0.6;
 
-  /** At lower rates the CPUs can afford shorter cycles, down to this share of the interval. */
-  private static final double MIN_INTERVAL_SHARE = 0.5;
+  /** Below that, the CPUs can afford shorter cycles, down to this share of the interval. */
+  private static final double MIN_INTERVAL_SHARE = 0.6;
 
   /** With fewer peers, the cycles limit the packets enough. */
   private static final int MIN_PACKET_GAP_PEER_COUNT = 7;
@@ -88,17 +88,17 @@ public final class Pacer {
     return packetGapNs;
   }
 
-  /** Sets the requests per second and loop, and whether that rate alone makes the node busy. */
-  void setRequestRate(double ratePerLoop, boolean isHigh) {
+  /** Sets whether the request rate alone makes the node busy. */
+  void setRateHigh(boolean isHigh) {
     isRateHigh = isHigh && maxIntervalNs > 0;
-    cycleIntervalNs =
-        (long)
-            (maxIntervalNs * Math.clamp(ratePerLoop / FULL_INTERVAL_RATE, MIN_INTERVAL_SHARE, 1));
   }
 
   /** Sets the share of their CPUs that the loops use. Only one thread may call this. */
   void setUtilization(double utilization) {
     isUtilizationHigh = utilization >= (isUtilizationHigh ? LOW_UTILIZATION : HIGH_UTILIZATION);
+    double intervalShare =
+        Math.clamp(utilization / FULL_INTERVAL_UTILIZATION, MIN_INTERVAL_SHARE, 1);
+    cycleIntervalNs = (long) (maxIntervalNs * intervalShare);
   }
 
   /**

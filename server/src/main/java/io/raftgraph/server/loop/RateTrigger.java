@@ -54,9 +54,4 @@ final class RateTrigger {
   boolean isActive() {
     return initialRate > 0;
   }
-
-  /** Returns the recent requests per second. */
-  double getRequestRate() {
-    return requestRate;
-  }
 }

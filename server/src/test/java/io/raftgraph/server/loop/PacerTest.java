@@ -22,6 +22,18 @@ class PacerTest {
     assertThat(favorsLatencyAt(1)).isFalse();
   }
 
+  @Test
+  void cyclesGrowWithTheUtilizationUpToTheInterval() {
+    assertThat(
+            Stream.of(0.1, 0.48, 0.9)
+                .map(
+                    utilization -> {
+                      pacer.setUtilization(utilization);
+                      return Math.round(pacer.getSpareNs(0, 0, 1) / 1000.0);
+                    }))
+        .containsExactly(360L, 480L, 600L);
+  }
+
   private boolean favorsLatencyAt(double utilization) {
     pacer.setUtilization(utilization);
     return pacer.favorsLatency();
