@@ -64,6 +64,10 @@ p99 from 19.5 to 6.5 ms; the median rose from 2.2 to 3.8 ms. A rate alone is a b
 pacing by rate starts only above half utilization, ends when the rate falls, and the old threshold stays. The first version took its reference rate while the average was still rising, and so never
 noticed the fall; its unit test found that. The fleet and its longer frame gaps were not measured.
 
+**The interval at lower load.** The runs above let it grow from 0.5 to 1 ms with the rate per loop. Against release 0.3.0 at 8,000 writes/s on three nodes with two loops, that cost more: 473, 425 and 502 µs against 476, 371 and 372.
+It now grows from 0.6 to 1 ms with the utilization, which reaches its end at about the load of the first table; that table was not repeated. The same comparison then gave 434, 483 and 357 µs against 379, 416 and 443, and
+medians of 12, 14 and 26 ms against 19, 19 and 18. That machine had more runnable threads than cores, so neither series shows a gain. With 12 payments in flight, two pairs of runs gave 2,151 and 1,663/s against 1,589 and 2,364.
+
 ## Taking the claim off the commit path
 
 Two bodies with one id must meet before either is proposed, because a new leader may commit any proposal. So one round trip stays, which is the 4 ms between the default and unique ids.
