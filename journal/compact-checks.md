@@ -15,8 +15,9 @@ The sample is 3,000 recorded checks at scale 0.002, of 6,379 bytes on average. T
 | LZ77 with packed UUIDs, which searches at every byte | 2,860 | 17-20 | 2.5-3.5 |
 | **The same format, searching only where a protobuf field begins** | 2,957 | 8-10 | 2.4-3.3 |
 | That with a shortcut for a match that ends at a UUID | 2,957 | 9.1 against 10.4; 10.3 against 11.1 on keys that never take it | |
+| That with a loop for runs of vertices of one size, without search or field walk | 2,927 | 7.4-8.8 | |
 
-The standard workload's 5,684 bytes become 2,177. `production` misses the aim of 2.5 KB: 377 bytes are shard positions, and a payment's key has 24 random letters and digits.
+Neither shortcut gained more than the noise, so both were dropped. The standard workload's 5,684 bytes become 2,177. `production` misses the aim of 2.5 KB: 377 bytes are shard positions, and a payment's key has 24 random letters and digits.
 
 **The encoding works on bytes, after the engine.** So it is lossless for every operator, on both read paths and after `response_fields`, and the decoder knows no schema. The alternative was a
 second result writer in the index's executor, which holds packed keys already. It was not built. In a profile of checks alone (181 µs each on that machine), writing keys and properties as
