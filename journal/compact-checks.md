@@ -69,3 +69,35 @@ within one run, which lost 0.1% to steal. Each figure is one window.
 Wrong guess: that gateways would save the nodes 25 µs per payment. Forwarding costs what the packets save, and paced loops spend freed time on further cycles and peer frames, of which a payment
 had 3.2. With three index nodes, in a run that lost 9% to steal, sending writes to them cost 5% more. So that variant was dropped, and gateways are an option for clients and networks that packets limit.
 They have not been measured on 30 nodes, where each direct write needs two packets of its own.
+
+A second comparison had the real index on three of the six nodes, at 40,000 payments/s from 40 clients, with shedding off and 1.8% steal. **The cluster was overloaded**: 28% of the checks were timely, and a
+backlog batches by itself. So it shows no gain of any variant, and the filter and the waiting are kept on the weak evidence above and on profiles, in which empty flushes were 2% of a node and 3% of the generator.
+
+| Variant | Server CPU per payment, µs | Generator, µs | TCP segments per payment, of all processes |
+|---|---|---|--:|
+| The defaults | 502, 508, 483, 495 | 155, 155, 177, 152 | 4.0 |
+| Without waiting | 519, 505, 486, 502 | 150, 151, 158, 154 | 3.8 |
+| Without the filter | 510, 512, 504, 504 | 144, 151, 158, 159 | 3.9 |
+| Plain results | 508, 511, 500, 506 | 150, 159, 160, 155 | 4.1 |
+| Gateways | 496, 485, 506, 505 | 151, 157, 162, 158 | 4.1 |
+| Without waiting, and another index node for each check | 500, 509, 505, 509 | 159, 153, 160, 150 | 4.4 |
+
+## Losing an index node
+
+One client sent 1,000 small checks a second to two dedicated index nodes beside three nodes with replicas, without writes. One run, on a shared machine at a load average of 50.
+
+| One index node | Checks | p50, ms | Slowest, ms |
+|---|--:|--:|--:|
+| Healthy | 7,000 | 2.1 | 13 |
+| Paused | 3,000 | 2.8 | 19 |
+| Resumed | 6,000 | 2.2 | 13 |
+| Killed | 3,000 | 2.8 | 14 |
+| Restarted | 18,000 | 2.1 | 37 |
+
+The index answered the covered read of each, and the nodes with replicas received 106 of the run's 52,000 checks. **This has not been shown at peak.** `--scenario index-loss`, whose node also holds replicas, ran
+only on the overloaded `box` and on the shared machine with a starved generator. There 21% of the checks were late while the node was down, and the cause was not traced.
+
+## Left
+
+In the profile of checks alone, the client-facing path took about 50 of 181 µs: the encoder 15, output 16, input 12 and joining the results 5. The floor is about 10: a kernel send and receive for
+every second check, and 3 KB of encryption. The next steps are the direct writer, and a framing without HTTP/2 and gRPC, which saved 10 µs in the design's prototype.
