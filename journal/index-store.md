@@ -72,6 +72,19 @@ At scale 0.02 to 0.03. These are one or two runs each on the shared machine, whe
 | Splitting the best free range instead of reusing only equal sizes | +56 MB after 810,000 payments | +28 MB |
 | Hashing the stored form of an id, so that a load decodes no key | 1,000 ns per half | 540 |
 
+## Pauses while the index grows
+
+Event loops apply changes, so a long step makes every read of its loop late. `IndexPauseBenchmark` grows an index of 64 shards to 40M vertices, deletes them again, and records
+the CPU time of each 16 changes. These are single runs on the shared machine, where some steps that allocate nothing also take 5 to 9 ms.
+
+| Pause | Before | Change | After |
+|---|---|---|---|
+| Rehashing a shard's dictionary table | 9 ms at 25M vertices and 14 ms at 36M, in proportion to the shard. All 64 shards did so within 200,000 new vertices | Each added or removed vertex allocates or copies one page | Steps above 5 ms: 17 instead of 207 while growing, and 4 instead of 84 while shrinking. The mean is the same |
+| A new hub's identities filling many segments of a large table at once | 12 ms | The load after a rehash differs between segments | 6 ms |
+
+Maintenance, which includes compaction and freeing a table, took up to 5 ms. The first list with identities takes 29 ms, probably because that code is not yet compiled.
+The first runs showed steps of 120 ms. That benchmark lacked the node's thread that faults in huge pages, and all of its hubs reached 16,384 edges together.
+
 ## Wrong guesses
 
 - I estimated 1 µs per change from 50 ns misses and a hot L3. This machine's L3 answers no faster than its memory, and buffers per part were as cold as the data.
@@ -85,5 +98,6 @@ At scale 0.02 to 0.03. These are one or two runs each on the shared machine, whe
 - Rows beside their heads would save a miss for each of a check's 100 rows, for about 16 more bytes per vertex.
 - Appending in place at the head of a hub's list would avoid most copying, but needs a version for each leaf's count.
 - A bounded head (`newest: N`) for `paid`.
-- A dictionary table is rehashed in one step under its shard's lock. With few shards and tens of millions of vertices, that pauses a writer; it was not measured.
+- A list gets its identities in one step of about 5 ms, once.
+- Key slots and heads are reused, but their pages are never freed.
 - A raw image of the whole index would load at the disk's speed. Files with keys were chosen, because each shard's is written, verified, erased and loaded by itself.

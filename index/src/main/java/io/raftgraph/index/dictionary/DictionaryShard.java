@@ -2,17 +2,22 @@ package io.raftgraph.index.dictionary;
 
 import static io.raftgraph.index.memory.PageTable.WORDS_PER_PAGE;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.index.memory.MemoryAccount;
 import io.raftgraph.index.memory.PageTable;
 import java.util.function.Consumer;
 import org.agrona.UnsafeApi;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A hash table from the stored ids of one shard's vertices to their {@link KeySlots}. Look-ups take
  * no lock, but need a guard of the dictionary's scope. Only adding and removing a vertex lock.
  *
  * <p>An entry has the hash in its high half, and the slot's index plus 1 in its low half.
+ *
+ * <p>Event loops add and remove vertices, so each such change does one page of a rehash. Look-ups
+ * use the former table until the new one is complete. See journal/index-store.md.
  */
 final class DictionaryShard {
   static final int ABSENT = -1;
@@ -22,6 +27,38 @@ final class DictionaryShard {
   private static final double MAX_LOAD = 0.8;
   private static final double LOAD_AFTER_REHASH = 0.55;
   private static final double MIN_LOAD = 0.15;
+
+  /** The successor of {@link #table}. It has the entries before {@link #copiedEntryCount}. */
+  private final class Rehash {
+    final PageTable target = new PageTable(account);
+    final int pageCount = (int) (vertexCount / LOAD_AFTER_REHASH / WORDS_PER_PAGE) + 1;
+    int copiedEntryCount;
+    int insertedEntryCount;
+
+    /** Allocates or copies one page, and returns whether {@link #target} is complete. */
+    boolean runStep() {
+      target.ensurePageCount(Math.min(pageCount, target.getPages().length + 1));
+      if (target.getPages().length < pageCount) {
+        return false;
+      }
+      // Positions ascend with the hashes in both tables, so the copy is nearly sequential.
+      long[] pages = tablePages;
+      int entryCount = pages.length * WORDS_PER_PAGE;
+      int end = Math.min(entryCount, copiedEntryCount + WORDS_PER_PAGE);
+      for (; copiedEntryCount < end; copiedEntryCount++) {
+        long entry = readEntry(pages, copiedEntryCount);
+        if (entry != EMPTY && entry != TOMBSTONE) {
+          addEntry(entry);
+        }
+      }
+      return end == entryCount;
+    }
+
+    void addEntry(long entry) {
+      insertEntry(target.getPages(), entry);
+      insertedEntryCount++;
+    }
+  }
 
   final KeySlots slots;
 
@@ -39,6 +76,8 @@ final class DictionaryShard {
 
   /** Includes tombstones. */
   private int usedEntryCount;
+
+  private @Nullable Rehash rehash;
 
   DictionaryShard(MemoryAccount account, int maxVertexCount, Consumer<Runnable> retirer) {
     this.account = account;
@@ -107,20 +146,21 @@ final class DictionaryShard {
     if (!UnsafeApi.compareAndSetInt(null, slots.getCountAddress(index), 0, KeySlots.REMOVED)) {
       return;
     }
-    long[] pages = tablePages;
-    int position = getHome(pages, hash);
-    while (readEntry(pages, position) != createEntry(hash, index)) {
-      position = getNext(pages, position);
+    long entry = createEntry(hash, index);
+    int position = removeEntry(tablePages, entry);
+    if (rehash != null && position < rehash.copiedEntryCount) {
+      removeEntry(rehash.target.getPages(), entry);
     }
-    UnsafeApi.putLongVolatile(null, PageTable.getWordAddress(pages, position), TOMBSTONE);
     vertexCount = vertexCount - 1;
     retirer.accept(() -> freeSlot(index));
-    if (pages.length > 1 && vertexCount < MIN_LOAD * pages.length * WORDS_PER_PAGE) {
-      rehashTable();
-    }
+    advanceRehash();
   }
 
   synchronized void freeMemory() {
+    if (rehash != null) {
+      rehash.target.freePages();
+      rehash = null;
+    }
     table.freePages();
     tablePages = table.getPages();
     slots.freeMemory();
@@ -144,11 +184,13 @@ final class DictionaryShard {
     if (index != ABSENT && tryAddReference(index)) {
       return index;
     }
-    if (usedEntryCount >= MAX_LOAD * tablePages.length * WORDS_PER_PAGE) {
-      rehashTable();
-    }
+    advanceRehash();
     index = slots.addSlot(storedId);
-    insertEntry(tablePages, createEntry(hash, index));
+    long entry = createEntry(hash, index);
+    int position = insertEntry(tablePages, entry);
+    if (rehash != null && position < rehash.copiedEntryCount) {
+      rehash.addEntry(entry);
+    }
     usedEntryCount++;
     vertexCount = vertexCount + 1;
     return index;
@@ -158,32 +200,52 @@ final class DictionaryShard {
     slots.freeSlot(index);
   }
 
-  /** Positions ascend with the hashes in both tables, so the copy is nearly sequential. */
-  private void rehashTable() {
-    PageTable oldTable = table;
-    long[] oldPages = tablePages;
-    table = new PageTable(account);
-    table.ensurePageCount((int) (vertexCount / LOAD_AFTER_REHASH / WORDS_PER_PAGE) + 1);
-    long[] pages = table.getPages();
-    for (int position = 0; position < oldPages.length * WORDS_PER_PAGE; position++) {
-      long entry = readEntry(oldPages, position);
-      if (entry != EMPTY && entry != TOMBSTONE) {
-        insertEntry(pages, entry);
-      }
+  /** A rehash takes a few steps per page, in which the load of neither table changes notably. */
+  private void advanceRehash() {
+    if (rehash == null && needsRehash()) {
+      rehash = new Rehash();
     }
-    usedEntryCount = vertexCount;
-    tablePages = pages;
-    if (oldPages.length > 0) {
-      retirer.accept(oldTable::freePages);
+    if (rehash != null && rehash.runStep()) {
+      PageTable oldTable = table;
+      table = rehash.target;
+      usedEntryCount = rehash.insertedEntryCount;
+      rehash = null;
+      tablePages = table.getPages();
+      if (oldTable.getPages().length > 0) {
+        retirer.accept(oldTable::freePages);
+      }
     }
   }
 
-  private static void insertEntry(long[] pages, long entry) {
-    int position = getHome(pages, getHash(entry));
-    while (readEntry(pages, position) != EMPTY) {
+  private boolean needsRehash() {
+    int capacity = tablePages.length * WORDS_PER_PAGE;
+    return usedEntryCount >= MAX_LOAD * capacity
+        || (tablePages.length > 1 && vertexCount < MIN_LOAD * capacity);
+  }
+
+  /** Returns the position of the entry. */
+  @CanIgnoreReturnValue
+  private static int insertEntry(long[] pages, long entry) {
+    int position = findPosition(pages, getHash(entry), EMPTY);
+    UnsafeApi.putLongRelease(null, PageTable.getWordAddress(pages, position), entry);
+    return position;
+  }
+
+  /** Returns the position that the entry had. */
+  @CanIgnoreReturnValue
+  private static int removeEntry(long[] pages, long entry) {
+    int position = findPosition(pages, getHash(entry), entry);
+    UnsafeApi.putLongVolatile(null, PageTable.getWordAddress(pages, position), TOMBSTONE);
+    return position;
+  }
+
+  /** {@code entry} must occur at or after the home of {@code hash}. */
+  private static int findPosition(long[] pages, int hash, long entry) {
+    int position = getHome(pages, hash);
+    while (readEntry(pages, position) != entry) {
       position = getNext(pages, position);
     }
-    UnsafeApi.putLongRelease(null, PageTable.getWordAddress(pages, position), entry);
+    return position;
   }
 
   private static long readEntry(long[] pages, int position) {

@@ -17,7 +17,11 @@ public final class IdentityTable {
   private static final int SLOT_BYTES = Integer.BYTES + Long.BYTES;
 
   private static final double MAX_LOAD = 0.85;
-  private static final double LOAD_AFTER_REHASH = 0.6;
+
+  /** The load after a rehash depends on the segment, so that segments become full in turn. */
+  private static final double MIN_LOAD_AFTER_REHASH = 0.5;
+
+  private static final double LOAD_PER_SEGMENT = 0.2 / SEGMENT_COUNT;
   private static final double MIN_LOAD = 0.25;
 
   private final MemoryAccount account;
@@ -124,7 +128,8 @@ public final class IdentityTable {
   private void rehashSegment(int segment) {
     long oldAddress = addresses[segment];
     int oldCapacity = capacities[segment];
-    int capacity = (int) Math.ceil(entryCounts[segment] / LOAD_AFTER_REHASH);
+    double load = MIN_LOAD_AFTER_REHASH + segment * LOAD_PER_SEGMENT;
+    int capacity = (int) Math.ceil(entryCounts[segment] / load);
     capacities[segment] = capacity;
     addresses[segment] =
         capacity == 0 ? 0 : account.allocateZeroedBlock((long) capacity * SLOT_BYTES);
