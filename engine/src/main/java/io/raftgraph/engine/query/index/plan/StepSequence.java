@@ -8,6 +8,7 @@ import io.raftgraph.engine.query.index.operator.LongTable;
 import io.raftgraph.engine.query.operator.Expansion;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.traversal.TimeWindow;
+import java.util.LinkedHashSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,8 +21,9 @@ final class StepSequence {
 
   static LongTable resolveStarts(IndexSession session, List<Slice> startIds) {
     LongTable starts = session.createTable();
-    for (int index = 0; index < startIds.size(); index++) {
-      int startIndex = starts.intern(session.getVertices().resolveVertex(startIds.get(index)));
+    // The dictionary is not pinned, so two look-ups of an absent vertex can give different ids.
+    for (Slice id : startIds.size() == 1 ? startIds : new LinkedHashSet<>(startIds)) {
+      int startIndex = starts.intern(session.getVertices().resolveVertex(id));
       starts.setValue(startIndex, 1L << startIndex);
     }
     return starts;
