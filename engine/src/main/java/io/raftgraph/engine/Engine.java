@@ -125,7 +125,7 @@ public final class Engine implements AutoCloseable {
             schemas::getIndexLayout,
             loop -> retentionByLoop.get(loop.getIndex()).getPolicies().getPolicy().getTimeMs(),
             diskSpace::measureSpareBytes);
-    Queries.install(node, replicas, indexService, schemas::getIndexLayout);
+    Queries.install(node, replicas, indexService, schemas::getSchema);
     MemoryLimit memoryLimit = new MemoryLimit(node);
     for (EngineLoop loop : node.getLoops()) {
       Replicas loopReplicas = replicas.get(loop);

@@ -19,7 +19,7 @@ import io.raftgraph.engine.runtime.Node;
 import io.raftgraph.engine.runtime.Setting;
 import io.raftgraph.engine.shard.NodeReplicas;
 import io.raftgraph.engine.shard.ReplicaViews;
-import io.raftgraph.graph.schema.IndexLayout;
+import io.raftgraph.graph.schema.CompiledSchema;
 import io.raftgraph.protocol.v1.FindPathsRequest;
 import io.raftgraph.protocol.v1.GetRequest;
 import io.raftgraph.protocol.v1.ScanVerticesRequest;
@@ -47,7 +47,7 @@ public final class Queries {
       Node node,
       NodeReplicas replicas,
       IndexService indexService,
-      Supplier<IndexLayout> declaredLayout) {
+      Supplier<CompiledSchema> schema) {
     ReplicaViews views = replicas.getViews();
     ShardReadCounters shardReadCounters =
         new ShardReadCounters(
@@ -60,7 +60,7 @@ public final class Queries {
               loop, resources.barrier, resources.memory, resources.scheduler, replicas.get(loop))
           .register();
       ReadDispatcher dispatcher =
-          new ReadDispatcher(resources, indexService.getReads(loop), declaredLayout);
+          new ReadDispatcher(resources, indexService.getReads(loop), schema);
       PlanCache.register(loop, dispatcher, GetRequest.class, GetPlan::new);
       PlanCache.register(loop, dispatcher, TraverseRequest.class, TraversalPlan::new);
       PlanCache.register(loop, dispatcher, FindPathsRequest.class, PathPlan::new);

@@ -34,11 +34,15 @@ import java.util.function.IntConsumer;
  *       write that was checked.
  *   <li>Prepare: a shard that has recorded no violation stops admitting such writes.
  * </ol>
+ *
+ * <p>Without a candidate, every replica then builds the summaries of the {@code window_aggregates}.
  */
 final class Rollout {
   private static final long CALL_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
   private static final long ANNOUNCE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
   private static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  private static final int MAX_SUMMARY_ATTEMPT_COUNT = 3;
 
   /** Outlasts an election and the restart of a node. */
   private static final long STALL_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
@@ -119,12 +123,55 @@ final class Rollout {
   }
 
   private void onInstalled() {
-    isEnforced = true;
     if (state.candidate() != null) {
+      isEnforced = true;
       runPhase(
           shard -> scanPage(shard, new byte[0]),
           () -> runPhase(this::prepareShard, () -> onValidated.accept(List.of())));
+    } else if (state.accepted().getWindowAggregates().isEmpty()) {
+      isEnforced = true;
+    } else {
+      runPhase(this::buildSummaries, () -> isEnforced = true);
     }
+  }
+
+  private void buildSummaries(int shard) {
+    List<Integer> nodeIds = loop.getTopology().getReplicaNodes(shard);
+    pendingCount += nodeIds.size() - 1;
+    nodeIds.forEach(nodeId -> buildSummaryPage(nodeId, shard, ByteString.EMPTY, 1));
+  }
+
+  /** Gives up on a replica that is down or behind: its reads and writes build what they need. */
+  private void buildSummaryPage(int nodeId, int shard, ByteString position, int attemptNumber) {
+    if (isCancelled) {
+      return;
+    }
+    Consumer<WireReader> onReply =
+        reply -> {
+          ByteString nextPosition = reply.readMessage(RolloutStepReply.parser()).getNextPosition();
+          if (nextPosition.isEmpty()) {
+            completeStep();
+          } else {
+            buildSummaryPage(nodeId, shard, nextPosition, 1);
+          }
+        };
+    Consumer<ErrorDetail> onFailure =
+        _ -> {
+          if (attemptNumber == MAX_SUMMARY_ATTEMPT_COUNT) {
+            completeStep();
+          } else {
+            loop.schedule(
+                RETRY_DELAY_NS, () -> buildSummaryPage(nodeId, shard, position, attemptNumber + 1));
+          }
+        };
+    RolloutStep step = createStep(shard).setPosition(position).build();
+    loop.getCalls()
+        .callNode(
+            nodeId,
+            shard,
+            MessageType.BUILD_SUMMARIES_PAGE,
+            loop.getNowNs() + CALL_TIMEOUT_NS,
+            ShardCall.of(request -> request.writeMessage(step), onReply, onFailure));
   }
 
   private void scanPage(int shard, byte[] position) {

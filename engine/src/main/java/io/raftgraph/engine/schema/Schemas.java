@@ -8,6 +8,7 @@ import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Node;
 import io.raftgraph.engine.runtime.Setting;
 import io.raftgraph.engine.shard.Replicas;
+import io.raftgraph.graph.schema.CompiledSchema;
 import io.raftgraph.graph.schema.IndexLayout;
 import io.raftgraph.protocol.v1.ApplySchemaRequest;
 import io.raftgraph.protocol.v1.GetSchemaRequest;
@@ -39,11 +40,17 @@ public final class Schemas {
     return cache.getState().accepted().getIndexLayout();
   }
 
+  /** Returns the newest accepted schema that the node knows. Thread-safe. */
+  public CompiledSchema getSchema() {
+    return cache.getState().accepted();
+  }
+
   /** Must follow the installation of the query endpoints on {@code loop}. */
   public void install(EngineLoop loop, Replicas replicas, Mirrors mirrors) {
     cache.install(loop);
     ShardSchemaHandler.install(replicas, cache, mirrors);
     ValidationPage.install(replicas, scanQueue);
+    SummaryPage.install(replicas, scanQueue);
     SchemaController.install(replicas);
     StrictQueryGate.install(loop, cache);
     loop.getEndpoints()

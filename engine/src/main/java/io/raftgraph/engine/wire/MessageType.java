@@ -252,6 +252,7 @@ public enum MessageType {
   /** The reply has the recorded violation, if there is one. */
   PREPARE_SCHEMA(203, 1, protobuf(RolloutStep.class), protobuf(RolloutStepReply.class)),
   VALIDATE_SCHEMA_PAGE(204, 1, protobuf(RolloutStep.class), protobuf(RolloutStepReply.class)),
+  BUILD_SUMMARIES_PAGE(205, 1, protobuf(RolloutStep.class), protobuf(RolloutStepReply.class)),
   SEARCH_EDGES(209, 1, protobuf(SearchEdgesRequest.class), protobuf(SearchEdgesResponse.class)),
 
   // Traversal index: 210-229

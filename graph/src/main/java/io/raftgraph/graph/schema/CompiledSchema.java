@@ -6,8 +6,10 @@ import io.raftgraph.protocol.PropertyType;
 import io.raftgraph.protocol.v1.Schema;
 import io.raftgraph.protocol.v1.TraversalIndexSchema;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** A valid schema, with look-ups by encoded name. Immutable and thread-safe. */
@@ -38,6 +40,7 @@ public final class CompiledSchema {
   private final Labels vertices;
   private final Labels edges;
   private final IndexLayout indexLayout;
+  private final Map<Slice, List<Slice>> windowAggregates;
 
   /** Throws a {@code RaftGraphException} that names the first invalid declaration, if any. */
   public CompiledSchema(Schema schema) {
@@ -46,6 +49,7 @@ public final class CompiledSchema {
     vertices = new Labels(ElementKind.VERTEX, schema);
     edges = new Labels(ElementKind.EDGE, schema);
     indexLayout = new IndexLayout(schema);
+    windowAggregates = WindowDeclarations.compileDeclarations(message);
   }
 
   /** Returns the schema with sorted labels and names, so that equal ones have equal encodings. */
@@ -55,6 +59,11 @@ public final class CompiledSchema {
 
   public IndexLayout getIndexLayout() {
     return indexLayout;
+  }
+
+  /** Returns the {@code window_aggregates} by edge label, for the labels that have any. */
+  public Map<Slice, List<Slice>> getWindowAggregates() {
+    return windowAggregates;
   }
 
   public boolean isStrict() {
@@ -146,6 +155,8 @@ public final class CompiledSchema {
                     edge.toBuilder()
                         .clearProperties()
                         .putAllProperties(new TreeMap<>(edge.getPropertiesMap()))
+                        .clearWindowAggregates()
+                        .addAllWindowAggregates(new TreeSet<>(edge.getWindowAggregatesList()))
                         .build()));
     return sorted.build();
   }

@@ -6,10 +6,12 @@ import io.raftgraph.graph.log.EntryDecoder;
 import io.raftgraph.graph.log.EntryReader;
 import io.raftgraph.graph.log.HiddenRecord;
 import io.raftgraph.graph.outcome.OutcomeTable;
+import io.raftgraph.graph.schema.ShardSchema;
 import io.raftgraph.graph.store.FrozenGraph;
 import io.raftgraph.graph.store.GraphStore;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.store.Snapshot;
+import io.raftgraph.graph.traversal.PropertySummaries;
 import io.raftgraph.protocol.ShardRouting;
 import io.raftgraph.protocol.wire.MalformedDataException;
 import io.raftgraph.protocol.wire.WireReader;
@@ -91,6 +93,7 @@ public final class ShardState implements AutoCloseable {
     outcomesExpiredThroughMs = input.readLong();
     systemValues.load(input);
     featureLevel = decodeFeatureLevel(systemValues.get(FEATURE_LEVEL_KEY));
+    declareWindowAggregates(systemValues.get(ShardSchema.KEY));
     while (input.hasRemaining()) {
       getLink(input.readVarint32()).load(input);
     }
@@ -434,12 +437,22 @@ public final class ShardState implements AutoCloseable {
           pendingRetiredIds = BitSet.valueOf(value.bytes());
         } else if (update.key().equals(FEATURE_LEVEL_KEY)) {
           featureLevel = decodeFeatureLevel(value);
+        } else if (update.key().equals(ShardSchema.KEY)) {
+          declareWindowAggregates(value);
         }
         if (evaluator != null) {
           evaluator.onSystemValueApplied(update);
         }
       }
     }
+  }
+
+  private void declareWindowAggregates(@Nullable SystemValue schema) {
+    ShardSchema rules = schema == null ? ShardSchema.INITIAL : ShardSchema.decode(schema.bytes());
+    graph
+        .getWindowSummaries()
+        .setSummarizers(
+            PropertySummaries.createSummarizers(rules.state().accepted().getWindowAggregates()));
   }
 
   private static WireReader openStateSection(Snapshot snapshot) {

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * <p>If the view changes between two calls of {@link #next}, the cursor continues after its current
  * position in the new state. Returned slices are valid until the cursor moves. Not thread-safe.
  */
-public final class EdgeCursor {
+public final class EdgeCursor implements PropertySource {
   private final MergedListReader reader = new MergedListReader();
   private final ListId listId = new ListId();
   private final PositionEncoder positionEncoder = new PositionEncoder();
@@ -71,6 +71,21 @@ public final class EdgeCursor {
     startPosition = positionEncoder.encodePosition(source, timestampMs, afterNeighbor, afterKey);
     openList(source, vertex, direction, label, fromMs);
     return this;
+  }
+
+  /** Opens the edges that follow {@code position}, which must not change; null opens all. */
+  void openAfter(
+      GraphView source,
+      Slice vertex,
+      EdgeDirection direction,
+      Slice label,
+      @Nullable EdgeRecord position) {
+    startPosition = position;
+    openList(source, vertex, direction, label, Long.MIN_VALUE);
+  }
+
+  EdgeRecord getRecord() {
+    return record;
   }
 
   /** Moves to one edge half, if it exists. {@link #next} then returns false. */
@@ -188,6 +203,7 @@ public final class EdgeCursor {
   }
 
   /** Points {@code result} at one property, without decoding the others. */
+  @Override
   public boolean findProperty(Slice name, PropertyReader result) {
     return PropertyCodec.findProperty(
         record.array, record.propertiesOffset(), record.end, name, view.propertyPrefixes, result);

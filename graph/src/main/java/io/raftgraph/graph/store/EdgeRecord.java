@@ -130,6 +130,16 @@ final class EdgeRecord {
     return copy;
   }
 
+  /** Like {@link #copySortKey} of {@code source}, into this record's own array. */
+  void setSortKey(EdgeRecord source) {
+    end = source.versionOffset() - source.identityOffset;
+    if (end > array.length) {
+      array = new byte[2 * end];
+    }
+    System.arraycopy(source.array, source.identityOffset, array, 0, end);
+    timestampMs = source.timestampMs;
+  }
+
   /** Orders by descending timestamp, then neighbor label, neighbor key and edge key. */
   int compare(EdgeRecord other, SymbolTable labels) {
     return timestampMs != other.timestampMs

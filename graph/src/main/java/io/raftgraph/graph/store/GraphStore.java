@@ -27,6 +27,7 @@ public final class GraphStore extends GraphView implements AutoCloseable {
   private final MutationQueue queue;
   private final RowFinder rowFinder = new RowFinder();
   private final EdgeMoves edgeMoves = new EdgeMoves();
+  private final WindowSummaries windowSummaries = new WindowSummaries(this);
   private final List<MutationListener> listeners = new CopyOnWriteArrayList<>();
 
   private Snapshot snapshot;
@@ -78,6 +79,10 @@ public final class GraphStore extends GraphView implements AutoCloseable {
   /** Returns the moves of the applied mutations, which exclude those in the queue. */
   public EdgeMoves getEdgeMoves() {
     return edgeMoves;
+  }
+
+  public WindowSummaries getWindowSummaries() {
+    return windowSummaries;
   }
 
   /** Returns the receiver of mutations. A shared store accepts them only in {@link #runUpdate}. */

@@ -49,6 +49,7 @@ final class MutationApplier {
                 store, array, offset, array[offset] == SET_VERTEX ? edgeIndex : edgeIndex++);
       }
     }
+    store.getWindowSummaries().refreshTrees();
   }
 
   /** Returns the offset after the batch. */
@@ -111,6 +112,7 @@ final class MutationApplier {
     }
     record.wrap(array, bodyOffset);
     long oldTimestampMs = kind == INSERT_EDGE ? record.timestampMs : removeExistingEdge(store);
+    store.getWindowSummaries().markChanged(list, record, oldTimestampMs);
     EdgeMoves moves = store.getEdgeMoves();
     if (kind == DELETE_EDGE) {
       moves.addDeletion(hashEdge(array, offset + 1), oldTimestampMs);

@@ -1,5 +1,9 @@
 package io.raftgraph.graph.traversal;
 
+import static io.raftgraph.graph.traversal.Extremes.KIND_DOUBLE;
+import static io.raftgraph.graph.traversal.Extremes.KIND_INTEGER;
+import static io.raftgraph.graph.traversal.Extremes.KIND_NONE;
+
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.WireFormat;
 import io.raftgraph.graph.store.EdgeRun;
@@ -15,6 +19,7 @@ import io.raftgraph.protocol.v1.Value;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
 
 /**
@@ -30,12 +35,10 @@ public final class Aggregator {
   /** A larger state is not kept for the next use. */
   private static final int MAX_RETAINED_SLOTS = 256;
 
-  /** The kind, then the value. */
-  private static final int EXTREME_SLOTS = 2;
+  private static final int EXTREME_SLOTS = Extremes.SLOT_COUNT;
 
-  private static final long KIND_NONE = 0;
-  private static final long KIND_INTEGER = 1;
-  private static final long KIND_DOUBLE = 2;
+  /** The last slot of a group whose values are all numbers. */
+  static final long NO_ERROR = 0;
 
   private final SliceList sumNames = new SliceList();
   private final SliceList minNames = new SliceList();
@@ -217,7 +220,26 @@ public final class Aggregator {
     return index < minNames.size() ? minNames.get(index) : maxNames.get(index - minNames.size());
   }
 
-  private Slice getName(int index) {
+  /** Returns whether {@code propertyNames} has every aggregated property. */
+  public boolean readsOnly(List<Slice> propertyNames) {
+    for (int index = 0; index < getValueCount(); index++) {
+      if (!propertyNames.contains(getName(index))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  boolean isSum(int index) {
+    return index < sumNames.size();
+  }
+
+  boolean isMinimum(int index) {
+    return !isSum(index) && index < sumNames.size() + minNames.size();
+  }
+
+  /** Returns the property of a value, which are numbered as sums, then minima, then maxima. */
+  Slice getName(int index) {
     return index < sumNames.size() ? sumNames.get(index) : getExtremeName(index - sumNames.size());
   }
 
@@ -233,7 +255,7 @@ public final class Aggregator {
   }
 
   private void checkNumbers(long error) {
-    if (error != 0) {
+    if (error != NO_ERROR) {
       String kind = Value.KindCase.forNumber((int) error).name();
       throw new RaftGraphException(
           ErrorCode.INVALID_ARGUMENT,
@@ -248,17 +270,7 @@ public final class Aggregator {
   }
 
   private void addExtreme(int slot, int extremeIndex, long kind, long bits) {
-    if (kind == KIND_NONE) {
-      return;
-    }
-    int order =
-        Numbers.compare(kind == KIND_DOUBLE, bits, state[slot] == KIND_DOUBLE, state[slot + 1]);
-    if (state[slot] == KIND_NONE
-        || (order == 0 && kind == KIND_INTEGER)
-        || (extremeIndex < minNames.size() ? order < 0 : order > 0)) {
-      state[slot] = kind;
-      state[slot + 1] = bits;
-    }
+    Extremes.addValue(state, slot, extremeIndex < minNames.size(), kind, bits);
   }
 
   private long getSumBits(int slot, Slice name) {

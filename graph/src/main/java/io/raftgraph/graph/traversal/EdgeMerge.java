@@ -46,6 +46,10 @@ final class EdgeMerge {
     return listCount;
   }
 
+  ListCursor getList(int index) {
+    return cursors.get(index);
+  }
+
   boolean containsList(EdgeDirection direction, Slice label) {
     return cursors.subList(0, listCount).stream()
         .anyMatch(cursor -> cursor.direction() == direction && cursor.label().equals(label));

@@ -4,6 +4,7 @@ import io.raftgraph.graph.store.EdgeDirection;
 import io.raftgraph.graph.store.GraphStore;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.store.VertexCursor;
+import io.raftgraph.graph.store.WindowSummaries;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,11 @@ final class ExpandOperator implements LocalOperator {
   private final DistinctNeighbors distinctNeighbors = new DistinctNeighbors();
   private final Slice vertex = new Slice();
   private final RunSelector runs = new RunSelector(parameters, vertex, distinctNeighbors);
+
+  private final WindowAggregator windows = new WindowAggregator();
+
+  /** Whether summaries have answered the current record, or could. */
+  private WindowAggregator.Status windowStatus = WindowAggregator.Status.NEEDS_SCAN;
 
   private long fromMs;
   private long toMs;
@@ -80,6 +86,39 @@ final class ExpandOperator implements LocalOperator {
     if (parameters.aggregatesEdges) {
       parameters.aggregator.clear();
     }
+    windowStatus = WindowAggregator.Status.NEEDS_SCAN;
+    if (aggregatesLongList()) {
+      ListCursor list = merge.getList(0);
+      windowStatus =
+          windows.aggregateWindow(
+              store,
+              vertex,
+              list.direction(),
+              list.label(),
+              new TimeWindow(fromMs, toMs),
+              parameters.aggregator);
+    }
+  }
+
+  /** Returns whether the record is the aggregate of every edge in a window of one long list. */
+  private boolean aggregatesLongList() {
+    return parameters.aggregatesWholeWindow()
+        && merge.getListCount() == 1
+        && merge.getDegree() > WindowSummaries.MAX_SCANNED_EDGE_COUNT
+        && merge.getDegree() <= Math.min(parameters.limit, parameters.maxDegree);
+  }
+
+  @Override
+  public boolean needsSummaries() {
+    return windowStatus == WindowAggregator.Status.NEEDS_SUMMARIES;
+  }
+
+  @Override
+  public void extendSummaries(GraphStore store) {
+    if (needsSummaries()) {
+      ListCursor list = merge.getList(0);
+      store.getWindowSummaries().extendSummaries(vertex, list.direction(), list.label());
+    }
   }
 
   private void beginHighDegreeRecord(GraphStore store, WireWriter output) {
@@ -94,11 +133,16 @@ final class ExpandOperator implements LocalOperator {
 
   @Override
   public int getBeginCost() {
-    return Math.max(0, merge.getListCount() - 1);
+    return windowStatus == WindowAggregator.Status.AGGREGATED
+        ? WindowAggregator.COST
+        : Math.max(0, merge.getListCount() - 1);
   }
 
   @Override
   public int examineEdge(WireWriter output) {
+    if (windowStatus == WindowAggregator.Status.AGGREGATED) {
+      return finishRecord(output);
+    }
     if ((isolation == null && matchCount == Math.min(knownMatchCount, parameters.limit))
         || (matchCount > parameters.limit && !countsWindow)) {
       if (Math.max(knownMatchCount, matchCount) > parameters.limit) {

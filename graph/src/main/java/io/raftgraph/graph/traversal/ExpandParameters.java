@@ -189,6 +189,15 @@ public final class ExpandParameters {
     return degree > maxDegree && (fromMs != Long.MIN_VALUE || toMs != Long.MAX_VALUE);
   }
 
+  /** Returns whether only the window selects the edges, and only their total is needed. */
+  boolean aggregatesWholeWindow() {
+    return aggregatesEdges
+        && !listsNeighbors
+        && after == null
+        && edgeFilter.isEmpty()
+        && !testsNeighbors(followsIn ? EdgeDirection.IN : EdgeDirection.OUT);
+  }
+
   /** Returns whether {@link #matchesNeighbor} can be false in a list with {@code direction}. */
   boolean testsNeighbors(EdgeDirection direction) {
     return hasNeighbors || !neighborLabels.isEmpty() || excludesSelfLoops(direction);

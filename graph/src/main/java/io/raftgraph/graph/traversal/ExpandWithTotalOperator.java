@@ -77,6 +77,17 @@ public final class ExpandWithTotalOperator implements LocalOperator {
   }
 
   @Override
+  public boolean needsSummaries() {
+    return step.needsSummaries() || total.needsSummaries();
+  }
+
+  @Override
+  public void extendSummaries(GraphStore store) {
+    step.extendSummaries(store);
+    total.extendSummaries(store);
+  }
+
+  @Override
   public int examineEdge(WireWriter output) {
     int cost = isStepComplete ? 0 : step.examineEdge(output);
     if (cost > 0) {

@@ -28,6 +28,17 @@ interface LocalOperator {
   }
 
   /**
+   * Returns whether the last {@link #beginRecord} lacked window summaries. The record must then be
+   * closed, and begun again after {@link #extendSummaries}.
+   */
+  default boolean needsSummaries() {
+    return false;
+  }
+
+  /** Builds a part of the missing summaries. Only the owner of {@code store} may call it. */
+  default void extendSummaries(GraphStore store) {}
+
+  /**
    * Examines one edge for the current record.
    *
    * @return the estimated cost in units of reading one edge, or 0 if the record is complete

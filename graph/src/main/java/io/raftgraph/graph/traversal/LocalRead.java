@@ -2,6 +2,7 @@ package io.raftgraph.graph.traversal;
 
 import io.raftgraph.graph.store.GraphStore;
 import io.raftgraph.graph.store.Slice;
+import io.raftgraph.graph.store.WindowSummaries;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.wire.WireReader;
@@ -136,7 +137,8 @@ public final class LocalRead {
    * and the record's length, as 32-bit integers, and the record.
    *
    * @return the cost, or -1 if it exceeds {@code maxCost} or {@code target} exceeds {@code
-   *     maxTargetBytes}; the appended bytes are then incomplete
+   *     maxTargetBytes}, or if the item needs window summaries that are not built; the appended
+   *     bytes are then incomplete
    */
   public int readItem(
       GraphStore store,
@@ -148,6 +150,9 @@ public final class LocalRead {
     int recordOffset = beginItem(target);
     try {
       operator.beginRecord(store, singleItem, argument, target);
+      if (operator.needsSummaries()) {
+        return -1;
+      }
       int cost = 0;
       for (int examinedCount = 0; cost <= maxCost; examinedCount++) {
         int edgeCost = operator.examineEdge(target);
@@ -184,11 +189,10 @@ public final class LocalRead {
         return false;
       }
       if (!isRecordOpen) {
-        isRecordOpen = true;
-        item.readDelimited(request);
-        output.reserve(Integer.BYTES);
-        operator.beginRecord(store, item, readArgument(request), output);
-        cost += ITEM_COST + operator.getBeginCost();
+        cost += tryBeginRecord(store);
+        if (!isRecordOpen) {
+          continue;
+        }
       }
       int edgeCost = operator.examineEdge(output);
       cost += edgeCost;
@@ -238,6 +242,26 @@ public final class LocalRead {
     if (output.clear().array().length > MAX_RETAINED_OUTPUT_BYTES) {
       output = new WireWriter();
     }
+  }
+
+  /**
+   * Opens the next item's record, or instead builds a part of the summaries that it lacks. Returns
+   * the cost.
+   */
+  private int tryBeginRecord(GraphStore store) {
+    int itemOffset = request.position();
+    item.readDelimited(request);
+    output.reserve(Integer.BYTES);
+    operator.beginRecord(store, item, readArgument(request), output);
+    if (!operator.needsSummaries()) {
+      isRecordOpen = true;
+      return ITEM_COST + operator.getBeginCost();
+    }
+    operator.closeRecord();
+    operator.extendSummaries(store);
+    output.truncate(completedBytes);
+    request.wrap(request.array(), itemOffset, request.array().length - itemOffset);
+    return WindowSummaries.BUILD_STEP_COST;
   }
 
   private void completeRecord() {

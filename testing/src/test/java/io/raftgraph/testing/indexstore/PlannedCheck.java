@@ -10,6 +10,7 @@ import io.raftgraph.engine.query.index.operator.IndexSession;
 import io.raftgraph.engine.query.index.plan.IndexPlan;
 import io.raftgraph.engine.query.search.PathPlan;
 import io.raftgraph.engine.query.traversal.TraversalPlan;
+import io.raftgraph.graph.schema.CompiledSchema;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.traversal.TimeWindow;
 import io.raftgraph.index.IndexReader;
@@ -77,7 +78,7 @@ final class PlannedCheck {
 
   void runCheck(RiskCheck check, Slice cardId, Slice accountId) {
     reader.begin();
-    session.beginBatch(FULL_COVERAGE);
+    session.beginBatch(FULL_COVERAGE, CompiledSchema.EMPTY);
     for (int index = 0; index < RiskCheck.QUERY_COUNT; index++) {
       RiskQuery query = check.getQuery(index);
       IndexPlan plan = plans.get(query);

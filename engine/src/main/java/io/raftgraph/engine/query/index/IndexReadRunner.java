@@ -16,12 +16,14 @@ import io.raftgraph.engine.query.request.ReadOptions;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.RequestStage;
 import io.raftgraph.engine.shard.Waiter;
+import io.raftgraph.graph.schema.CompiledSchema;
 import io.raftgraph.graph.schema.IndexLayout;
 import io.raftgraph.index.IndexReader;
 import io.raftgraph.index.TraversalIndex;
 import io.raftgraph.protocol.RaftGraphException;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,7 +57,7 @@ final class IndexReadRunner {
         return;
       }
       IndexSession current = getSession(reader, coverage.getIndex());
-      current.beginBatch(coverage);
+      current.beginBatch(coverage, schema.get());
       long cost = 0;
       while (completedCount < reads.size() && cost < maxCost) {
         runRead(current, coverage, reads.get(completedCount++));
@@ -88,11 +90,14 @@ final class IndexReadRunner {
   private final EngineLoop loop;
   private final IndexReads indexReads;
   private final IndexReadCounters counters;
+  private final Supplier<CompiledSchema> schema;
   private final long maxCost;
 
   private @Nullable IndexSession session;
 
-  IndexReadRunner(QueryResources resources, IndexReads indexReads) {
+  IndexReadRunner(
+      QueryResources resources, IndexReads indexReads, Supplier<CompiledSchema> schema) {
+    this.schema = schema;
     this.resources = resources;
     this.loop = resources.loop;
     this.indexReads = indexReads;

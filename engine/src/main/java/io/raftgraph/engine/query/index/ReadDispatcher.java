@@ -9,7 +9,7 @@ import io.raftgraph.engine.runtime.Endpoints;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.IndexNodes;
 import io.raftgraph.engine.runtime.RequestStage;
-import io.raftgraph.graph.schema.IndexLayout;
+import io.raftgraph.graph.schema.CompiledSchema;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.index.TraversalIndex;
 import io.raftgraph.protocol.Bookmark;
@@ -35,12 +35,13 @@ public final class ReadDispatcher {
   private List<PlannedRead> leaderReads = new ArrayList<>();
 
   public ReadDispatcher(
-      QueryResources resources, IndexReads indexReads, Supplier<IndexLayout> declaredLayout) {
+      QueryResources resources, IndexReads indexReads, Supplier<CompiledSchema> schema) {
     this.loop = resources.loop;
     this.indexReads = indexReads;
     this.indexNodes = loop.getNode().getIndexNodes();
-    this.runner = new IndexReadRunner(resources, indexReads);
-    this.forwarder = new ReadForwarder(loop, declaredLayout, runner::runOnShards);
+    this.runner = new IndexReadRunner(resources, indexReads, schema);
+    this.forwarder =
+        new ReadForwarder(loop, () -> schema.get().getIndexLayout(), runner::runOnShards);
   }
 
   /**

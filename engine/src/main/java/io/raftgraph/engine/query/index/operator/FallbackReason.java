@@ -8,6 +8,9 @@ public enum FallbackReason {
   UNCOVERED,
   /** The read needs more work than a loop does without yielding, or more than its budget. */
   TOO_LARGE,
+  /** The read aggregates a long window, for which the shard has summaries. */
+  WINDOW_AGGREGATE,
+
   /** The index could not show in time that it is current for a shard. */
   LAGGING,
   /** The read fails, times out or was cancelled. The shards' path reports every error. */

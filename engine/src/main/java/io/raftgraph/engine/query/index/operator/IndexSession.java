@@ -5,6 +5,7 @@ import io.raftgraph.engine.query.execution.PartialRead;
 import io.raftgraph.engine.query.execution.QueryExecution;
 import io.raftgraph.engine.query.execution.QueryProfiler;
 import io.raftgraph.engine.query.operator.Expansion;
+import io.raftgraph.graph.schema.CompiledSchema;
 import io.raftgraph.graph.schema.IndexLayout;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.traversal.Aggregator;
@@ -38,6 +39,7 @@ public final class IndexSession {
   private final List<LongTable> tables = new ArrayList<>();
 
   private int[] prefetchedVertices = new int[INITIAL_VERTEX_COUNT];
+  private CompiledSchema schema = CompiledSchema.EMPTY;
   private int usedTableCount;
   private @Nullable QueryProfiler profiler;
   private boolean isTruncated;
@@ -52,7 +54,8 @@ public final class IndexSession {
   }
 
   /** Starts the reads of the state that the reader has just pinned. */
-  public void beginBatch(IndexCoverage coverage) {
+  public void beginBatch(IndexCoverage coverage, CompiledSchema currentSchema) {
+    schema = currentSchema;
     shards.beginBatch(coverage);
   }
 
@@ -71,6 +74,12 @@ public final class IndexSession {
 
   public IndexReader getReader() {
     return reader;
+  }
+
+  /** Returns whether the shards keep summaries of {@code label} for {@code aggregator}. */
+  boolean hasWindowAggregates(Slice label, Aggregator aggregator) {
+    List<Slice> propertyNames = schema.getWindowAggregates().get(label);
+    return propertyNames != null && aggregator.readsOnly(propertyNames);
   }
 
   public WorkBudget getBudget() {

@@ -65,6 +65,9 @@ public final class IndexStep {
   /** Present if the step has one list, and this is its only condition on the edge itself. */
   final @Nullable RunFilter runFilter;
 
+  /** Present if a shard could answer the step from the summaries of {@code window_aggregates}. */
+  @Nullable Aggregator windowAggregator;
+
   private final Step step;
   private final TimeWindow window;
   private final IndexLayout layout;
@@ -120,6 +123,13 @@ public final class IndexStep {
   /** Returns {@code windows}' element at {@code index}, or the step's own window if it is empty. */
   public TimeWindow selectWindow(List<TimeWindow> windows, int index) {
     return windows.isEmpty() ? window : windows.get(index);
+  }
+
+  /** Declares that the read needs only the total of {@code aggregator} over the selected edges. */
+  public void setTotalAggregator(Aggregator aggregator) {
+    if (lists.length == 1 && edgeFilter == null && !hasOtherEdgeConditions && !readsNeighbors()) {
+      windowAggregator = aggregator;
+    }
   }
 
   /** Returns whether the selected edges can be returned. */
@@ -197,9 +207,8 @@ public final class IndexStep {
   private static ShareCondition compileShare(Share share, IndexLayout layout) {
     IndexStep totalStep = new IndexStep(share.getOf(), layout);
     totalStep.requireProperties(new RequiredProperties(List.of(share.getProperty())));
-    return new ShareCondition(
-        new MinShare(share),
-        totalStep,
-        Aggregator.create(MinShare.createTotalRequest(share), "edge"));
+    Aggregator total = Aggregator.create(MinShare.createTotalRequest(share), "edge");
+    totalStep.setTotalAggregator(total);
+    return new ShareCondition(new MinShare(share), totalStep, total);
   }
 }

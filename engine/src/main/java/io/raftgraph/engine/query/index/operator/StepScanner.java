@@ -2,6 +2,7 @@ package io.raftgraph.engine.query.index.operator;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.raftgraph.graph.store.Slice;
+import io.raftgraph.graph.store.WindowSummaries;
 import io.raftgraph.graph.traversal.EdgeListReader;
 import io.raftgraph.graph.traversal.PropertyFilter;
 import io.raftgraph.graph.traversal.TimeOrders;
@@ -73,6 +74,12 @@ final class StepScanner {
           ? EdgeListReader.MISSING
           : EdgeListReader.COMPLETE;
     }
+    if (degree > WindowSummaries.MAX_SCANNED_EDGE_COUNT && isSummarized(step, degree)) {
+      if (merge.countEdges() > WindowSummaries.MAX_SCANNED_EDGE_COUNT) {
+        throw new FallbackException(FallbackReason.WINDOW_AGGREGATE);
+      }
+      merge.open(vertex, step.lists, fromMs, toMs);
+    }
     boolean countsWindow = degree > step.maxDegree;
     if (countsWindow) {
       if (exceedsMaxDegree(step, vertex, window)) {
@@ -91,6 +98,13 @@ final class StepScanner {
     selected.truncate(selected.size() - droppedCount);
     budget.addExaminedEdges(countsWindow ? 0 : examinedCount - droppedCount);
     return droppedCount > 0 ? EdgeListReader.LIMITED : EdgeListReader.COMPLETE;
+  }
+
+  /** Returns whether a shard answers long windows of the step's list without scanning them. */
+  private boolean isSummarized(IndexStep step, long degree) {
+    return step.windowAggregator != null
+        && degree <= Math.min(step.limit, step.maxDegree)
+        && session.hasWindowAggregates(step.lists[0].label().getName(), step.windowAggregator);
   }
 
   /** A shard has to read a window's edges to count them, so they count as examined. */

@@ -186,6 +186,12 @@ final class IndexAggregation {
     lastStep.requireProperties(
         new RequiredProperties(AggregateRequests.getEdgePropertyNames(request)));
     this.edgeAggregator = Aggregator.create(request, "edge");
+    if (!hasGroups
+        && !aggregatesNeighbors
+        && !plan.tracksPaths
+        && !plan.request.getExcludeStart()) {
+      lastStep.setTotalAggregator(edgeAggregator);
+    }
     this.vertexAggregator = AggregateRequests.createVertexAggregator(request);
     this.vertexProperties =
         RowSelection.forProjection(
