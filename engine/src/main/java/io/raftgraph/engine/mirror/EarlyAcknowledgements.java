@@ -13,8 +13,8 @@ import java.util.concurrent.TimeUnit;
  * <p>A delete of in edges skips a source shard that does not answer, because that shard's
  * undelivered edges are normally unacknowledged. So a source acknowledges an edge early only after
  * the target has committed a notice of that practice, and a target skips no source whose notice it
- * has logged ({@link EarlySources}). Each leader sends the notices again, because a rebuilt target
- * may have lost them.
+ * has logged ({@link EarlySources}). A rebuilt target may have lost its notice, so each leader
+ * sends the notices again, and repeats them in each recovery plan.
  */
 public final class EarlyAcknowledgements {
   private static final long CALL_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(4);
@@ -31,12 +31,16 @@ public final class EarlyAcknowledgements {
   private final BitSet notifiedShards = new BitSet();
   private long inUseUntilNs;
 
+  /** The recovery plan in which {@link #notifiedShards} committed their notices. */
+  private long planId;
+
   EarlyAcknowledgements(EngineLoop loop, int shard) {
     this.loop = loop;
     this.shard = shard;
     shardCount = loop.getTopology().getShardCount();
     idleTimeoutNs = loop.getSettings().get(Mirrors.SOURCE_WAIT_IDLE_TIMEOUT).toNanos();
     calledShards.set(shard);
+    planId = loop.getTopology().getPlanId();
   }
 
   /**
@@ -45,6 +49,11 @@ public final class EarlyAcknowledgements {
    */
   public void removeNotifiedShards(BitSet targetShards) {
     inUseUntilNs = loop.getNowNs() + idleTimeoutNs;
+    if (planId != loop.getTopology().getPlanId()) {
+      planId = loop.getTopology().getPlanId();
+      calledShards.andNot(notifiedShards);
+      notifiedShards.clear();
+    }
     targetShards.andNot(notifiedShards);
     if (targetShards.isEmpty()) {
       return;

@@ -31,8 +31,9 @@ import org.slf4j.LoggerFactory;
  * <ol>
  *   <li>Apply the whole log, and record the link positions. From now on, the retries of earlier
  *       requests are refused.
- *   <li>Give the unconfirmed changes new versions, and empty the outboxes. Once that is durable,
- *       other lost shards may copy from this one.
+ *   <li>Give the unconfirmed changes new versions, deliver the confirmed mirrors ({@link
+ *       OutboxDelivery}), and empty the outboxes. Once that is durable, other lost shards may copy
+ *       from this one.
  *   <li>Delete the halves that their peer shards lack, and copy those that they have ({@link
  *       LinkCopy}).
  * </ol>
@@ -104,7 +105,7 @@ final class ShardRebuild {
     vertices.forEach(evaluator::renewVertex);
     outHalves.forEach(evaluator::renewEdge);
     log.continueWith(
-        nextPosition.length == 0 ? this::emptyOutboxes : () -> renewPage(nextPosition));
+        nextPosition.length == 0 ? this::deliverOutboxes : () -> renewPage(nextPosition));
   }
 
   /** An intact shard decides the versions of the edges that it shares. */
@@ -112,6 +113,18 @@ final class ShardRebuild {
     return row.isVertex()
         || (row.direction() == EdgeDirection.OUT
             && survivorsByShard.containsKey(state.getShardOf(row.neighbor())));
+  }
+
+  private void deliverOutboxes() {
+    long lastConfirmedVersion = getRecord().firstUnconfirmedVersion() - 1;
+    runForEach(
+        listPeerShards()
+            .filter(peer -> !survivorsByShard.containsKey(peer))
+            .mapToObj(peer -> new OutboxDelivery(log, peer, lastConfirmedVersion))
+            .toList(),
+        MAX_CONCURRENT_COPIES,
+        OutboxDelivery::deliverMirrors,
+        this::emptyOutboxes);
   }
 
   private void emptyOutboxes() {
