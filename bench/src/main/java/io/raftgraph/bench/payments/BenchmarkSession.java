@@ -36,7 +36,7 @@ public final class BenchmarkSession implements Closeable {
   private static final Duration LOAD_TIMEOUT = Duration.ofMinutes(2);
   private static final String LOADER_PURPOSE = "loader";
   private static final long MAX_IN_FLIGHT_BYTES = 256L << 20;
-  private static final int MAX_DEFAULT_THREADS = 7;
+  private static final int MAX_DEFAULT_THREADS = 8;
   private static final int PRODUCTION_CLIENT_COUNT = 60;
 
   private final SessionOptions options;
@@ -207,7 +207,7 @@ public final class BenchmarkSession implements Closeable {
     return getClients(
         "consumer",
         setCount * options.consumersPerSet(),
-        Math.max(1, getThreadCount() - getRequestThreadCount()),
+        Math.max(1, isFullFanout() ? getThreadCount() / 2 : getThreadCount() / 4),
         LatencySeries.FAILURE_LATENCY,
         applicationToken);
   }
@@ -241,11 +241,18 @@ public final class BenchmarkSession implements Closeable {
         .getToken();
   }
 
+  /** Requests cost most of the generator's CPU. See journal/client-and-generator.md. */
   private int getRequestThreadCount() {
-    // Requests cost most of the generator's CPU, unless every consumer follows all shards.
-    return options.consumersPerSet() == 1
-        ? Math.ceilDiv(getThreadCount(), 2)
-        : Math.max(1, getThreadCount() * 3 / 4);
+    if (isFullFanout()) {
+      return Math.ceilDiv(getThreadCount(), 2);
+    }
+    // The packets of 60 clients cost so much that the consumers' threads must share one core.
+    return Math.max(
+        1, options.variant().isProduction() ? getThreadCount() * 7 / 8 : getThreadCount() * 3 / 4);
+  }
+
+  private boolean isFullFanout() {
+    return options.consumersPerSet() == 1;
   }
 
   private int getThreadCount() {

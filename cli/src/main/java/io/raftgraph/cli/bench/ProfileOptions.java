@@ -57,7 +57,8 @@ public final class ProfileOptions {
   @Option(
       names = "--threads",
       paramLabel = "N",
-      description = "The generator's I/O threads. Default: its cores, at most 7.")
+      description =
+          "The cores for the generator's I/O threads. Default: all of its own, at most 8.")
   int threadCount;
 
   @Option(
