@@ -1,5 +1,7 @@
 # Overload, a cold start under load, and a slow disk
 
+The admission described here was [replaced](admission.md).
+
 Except for one on `box`, all runs have three nodes and the generator on one 8-core VM. None had a violation.
 
 ## Retries

@@ -1,0 +1,49 @@
+# Admission and priorities
+
+[The design](../docs/internals/admission.md) replaced `ActiveLimit`, the allowance of writes and `RequestQueue`. Small-cluster figures are single runs on a
+machine that other jobs also loaded. They use three nodes of two pinned cores, 16 shards and `production` requests without TLS, consumers or an index,
+from a temporary generator that checked no answers. That cluster met the limits up to about 7,000 payments/s.
+
+## The causes
+
+| Symptom in 0.3.0 | Cause |
+|---|---|
+| At 24,000 payments/s, 20 checks and 51 writes a second were timely | 512 active reads and 2,048 writes per loop are 160 and 80 ms of work. Everything that was admitted was late |
+| Writes starved the checks | All 24,000 writes a second bypassed the queue |
+| Few checks complete | Four nodes refused a check's four reads independently |
+| Recovery took 8 s | Retries competed as equals with new requests |
+| Elections | A node counted as saturated only from 85% of CPU time, and otherwise took the shards of a slower one. The small cluster reached 100% and had none; the simulator, whose utilization is 0, had 14 in `OverloadTest` without the window |
+| 4 to 9 elections a second on 30 shared machines | Inferred: each node relapses about once per longest recovery delay of 16 s, and moves two shards twice |
+
+## The signal
+
+| Option | Verdict |
+|---|---|
+| CPU utilization | Useless: 92% at 6,000 payments/s and 98% at 12,000, because cycles grow and get cheaper per request |
+| Start requests only in the rest of a cycle | Not built: the busiest loop would starve its own clients, and a check needs every node |
+| Loop delay alone, target 3 ms | 6,600 timely checks and 5,600 writes of 18,000 offered. The delay was 0.25, 0.6 and 1.6 ms at 3,000, 6,000 and 9,000/s. But a workload of fewer hops tolerates more |
+| Latency alone | Not built: distant replicas and large reads would shrink the window of an idle node |
+| **Both must be high** | Chosen |
+
+## Wrong guesses
+
+- **That 13 ms is above the normal latency.** It was on the small cluster. On `box`, with TLS and 60 clients, a healthy mean write takes 14 to 17 ms.
+  Shedding began at the rated load, smaller batches lowered the capacity below the demand, and the overload sustained itself: at a steady 15,000/s,
+  11,300 checks were timely. A 2 s disturbance by an import lasted 10 s. Hence the target of 25 ms, and `Throughput`.
+- **That each loop can have its own window.** With the higher target only the slowest loop shed. That gave it spare time, so `LoopBalancer` sent it
+  all reads: at 15,000/s, 2,750 checks and 6,500 writes were timely. With one window per node it was 4,900 and 5,400.
+- **That a smaller window always lowers latency.** On cold JVMs a window of 34 still had writes of 27 ms, and half of the throughput. The least window now grows with the latency.
+- **That clients' retries were bounded.** The bound was 2,000 a second per client and kind, so 240,000 for 60 clients. It is now a twentieth, and a
+  successful retry pays for the next. Its own gain was not measured.
+- The simulator ran one cycle per wake-up, so a loaded node could not batch and collapsed at any window. Wake-ups now coalesce.
+
+The gains of ranks and of the deferred class were not isolated.
+
+## Slow nodes
+
+In the simulator, 4 ms of delay that visited each of seven nodes for a second caused 17 elections in the third and fourth round, and 3 with a threshold that rises with the
+number of lately slow peers. A longer recovery delay was rejected: most nodes would be slow at once, and a few would lead everything. This was not run on 30 machines.
+
+## What was left alone
+
+Repair keeps its own controller, which also sees the disk and the network. `LargeReadAdmission` and `WriteAdmission` bound memory, not time.
