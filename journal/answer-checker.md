@@ -48,3 +48,11 @@ changes were measured only together. Building the model takes 4 to 10 s. One of 
 
 `--find-max` treated one failed 10 s probe as an upper bound, so one pause of the machine capped the search. It now repeats
 a failed probe.
+
+## Lagging reads
+
+A `relaxed` answer promises a lag for each shard that it read. Allowing `max_lag_ms` for every answer would check no reported lag, and allowing an answer's
+greatest lag would hide an understated one behind another shard's. So the log keeps each shard's lag, in about 2 bytes, or one number if all are equal, and the
+model knows each vertex's shard. An acknowledgement no longer bounds an in half; only its delivery does.
+
+A server that reported a quarter of its true lag gave 1,625 wrong answers of 88,000 in 10 s. The unchanged server gave none of 275,000 through a rack restart.

@@ -36,3 +36,34 @@ measured.
   54 ms, passed 2,933 with 11 ms, and the script reported an 11x lead for raftgraph. In the comparisons a rate now has to
   fail twice, and each cluster first gets a discarded trial.
 - Loading PostgreSQL with `wal_level=minimal` and then copying the data directory gave standbys that never streamed.
+
+## The generator with 60 clients
+
+The goal is 60,000 `production` payments/s on the generator's 8 cores, which allows about 105 us each at 80% load. **It is not met.** These are single
+5 s samples of thread CPU on a quiet 32-core machine, at scale 0.005, with `--schema index-paid --index-nodes 6`. The reports of these runs were
+lost, so their latencies are unknown.
+
+| Load | Request threads | Consumer threads | Per payment |
+|---|---|---|--:|
+| `production`, 40,000/s | 5 at 95-97%: saturated | 2 at 39% | at least 140 us |
+| `relaxed`, 60,000/s | 7 at 88-94% | 2 at 40-45%, low priority | at least 120 us |
+| The same, sent every 2 ms | 6 at 94-97% | 2 at 50% | at least 113 us |
+| `production`, 60,000 checks/s alone | 7 at 56-62% | | 69 us |
+| `production`, 60,000 writes/s alone | 5 at 74-81% | 2 at 55% | 82 us |
+| Standard, 90,000/s | 5 at 76-84% | 2 at 42% | 53 us |
+
+A client sends one payment a millisecond, to two of six nodes, so its requests share no packets. A write alone costs 63 us on a request thread, although
+encoding and recording it take a few: the rest is gRPC, TLS and loopback TCP. The standard variant has five clients and no TLS.
+
+| Change | Gain |
+|---|---|
+| Verify a UUID eight digits at a time, and cache the hashes of short texts | Hashing a check's answers: 12.5-12.8 to 9.8-11.0 us in a microbenchmark. Measured together |
+| No leak detection in the client's shaded Netty, which the server's option does not reach | Its stack traces were 0.8% of the request threads' samples |
+| Seven request threads instead of five (six in the standard variant) | Raises their capacity by 40%; not measured by itself |
+| The JVM's default inlining and trap limits | 10-20% of the microbenchmark. Not adopted: the options are shared with the nodes, and a failover would discard compiled code |
+
+Sending consecutive payments through one client would fill its packets. That was rejected, because the nodes would no longer see 60 independent clients.
+What remains is a cheaper transport in the client, or a second generator machine.
+
+Checking took 96 us of CPU per `production` payment in a run of 260,000, half of it for the accounts that share a device. That extrapolates to a minute on 32
+cores for five minutes at 60,000/s.
