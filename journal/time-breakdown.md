@@ -43,3 +43,8 @@ What follows from it:
   Applying the missed writes is 12%.
 - **The data barely fits.** Replicas take 8 to 12 GB per machine, 1.2 to 1.8 times the documented budget. Major page faults stayed under 14 per second, except while peers read files for the repair.
   An index node therefore cannot hold replicas at this size.
+
+## With the traversal index
+
+Questions that one machine has left: does the index of 600M edges build, restart and fit on a 16 GiB machine, and where does the time go once checks have no hops?
+The profile's 30 machines become 27 with replicas and three dedicated index nodes.
