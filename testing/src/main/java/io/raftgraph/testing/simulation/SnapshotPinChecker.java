@@ -38,7 +38,12 @@ final class SnapshotPinChecker {
 
   /** Checks the entry that {@code replica} is the first to apply. */
   void checkCommit(Replica replica) {
-    listPins(replica).forEach((key, value) -> recordPin(createKey(replica, key), value));
+    Map<String, SystemValue> pins = listPins(replica);
+    // A retransmitted call may create a deleted pin again, which then is a new pin.
+    recordsByPin
+        .keySet()
+        .removeIf(pin -> pin.equals(createKey(replica, pin.key())) && !pins.containsKey(pin.key()));
+    pins.forEach((key, value) -> recordPin(createKey(replica, key), value));
   }
 
   private void recordPin(PinKey key, SystemValue value) {
