@@ -213,7 +213,8 @@ public final class IdentityCheck {
   }
 
   private static @Nullable String findProblem(Row row, Column column, String text, Matcher number) {
-    String stripped = text.strip();
+    // Unlike String.strip, this also removes the no-break space of an empty HTML cell.
+    String stripped = CharMatcher.whitespace().trimFrom(text);
     if (MISSING_VALUE_MARKERS.contains(stripped)) {
       return "usually marks a missing value, so unrelated rows would share one identity; add --null '%s' to reject such rows"
           .formatted(text);

@@ -31,6 +31,8 @@ class IdentityImportTest {
         "nan|missing value",
         "None|missing value",
         "' '|missing value",
+        "'\u00A0'|missing value",
+        "'NA\u00A0'|missing value",
         "4.00012E+15|scientific notation",
         "4,00012E+15|scientific notation",
         "4.00012E15|scientific notation",
