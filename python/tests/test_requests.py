@@ -77,6 +77,24 @@ def test_multi_read_returns_each_result_or_error(client):
     assert invalid["error"]["code"] == "INVALID_ARGUMENT"
 
 
+def test_window_limit_refuses_the_payment_that_exceeds_it(client):
+    def pay(key, amount):
+        payment = put_edge(
+            source=("card", "limited"),
+            label="paid",
+            target=("merchant", "m1"),
+            key=key,
+            properties={"amount": amount},
+            if_within=[{"window_ms": 86_400_000, "property": "amount", "max_sum": 1000}],
+        )
+        return client.write(mutations=[payment])["results"][0]["outcome"]
+
+    assert pay("p1", 700) == "CREATED"
+    with pytest.raises(RaftGraphError, match=r"CONDITION_FAILED.*if_within\[0\].max_sum"):
+        pay("p2", 301)
+    assert pay("p3", 300) == "CREATED"
+
+
 def test_write_conditions_refuse_a_missing_or_changed_element(client):
     vertex = ("payment", "p1")
     is_pending = {"property": "status", "in": ["pending"]}

@@ -10,7 +10,9 @@ import io.raftgraph.protocol.v1.Mutation;
 import io.raftgraph.protocol.v1.PutEdge;
 import io.raftgraph.protocol.v1.PutVertex;
 import io.raftgraph.protocol.v1.VertexId;
+import io.raftgraph.protocol.v1.WindowLimit;
 import io.raftgraph.protocol.v1.WriteRequest;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -112,6 +114,39 @@ public final class Mutations {
    */
   public static Mutation withIfMatch(Mutation mutation, Filter filter) {
     return setCondition(mutation, "if_match", filter);
+  }
+
+  /**
+   * Returns {@code putEdge} with the condition that {@code property} sums to at most {@code maxSum}
+   * over the source's edges of that label in {@code window}, including this one.
+   */
+  public static Mutation withMaxSum(
+      Mutation putEdge, Duration window, String property, Number maxSum) {
+    return withIfWithin(
+        putEdge,
+        WindowLimit.newBuilder()
+            .setWindowMs(window.toMillis())
+            .setProperty(property)
+            .setMaxSum(Elements.createValue(maxSum))
+            .build());
+  }
+
+  /** Like {@link #withMaxSum}, for the number of those edges. */
+  public static Mutation withMaxCount(Mutation putEdge, Duration window, long maxCount) {
+    return withIfWithin(
+        putEdge,
+        WindowLimit.newBuilder().setWindowMs(window.toMillis()).setMaxCount(maxCount).build());
+  }
+
+  /** Returns {@code putEdge} with {@code limit} in addition to its other conditions. */
+  public static Mutation withIfWithin(Mutation putEdge, WindowLimit limit) {
+    if (!putEdge.hasPutEdge()) {
+      throw new IllegalArgumentException(
+          "if_within applies only to put_edge, but the mutation is " + putEdge.getKindCase());
+    }
+    return putEdge.toBuilder()
+        .setPutEdge(putEdge.getPutEdge().toBuilder().addIfWithin(limit))
+        .build();
   }
 
   public static WriteRequest createRequest(Mutation... mutations) {

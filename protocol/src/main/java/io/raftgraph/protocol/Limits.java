@@ -31,6 +31,12 @@ public final class Limits {
   /** Bounds the time that a request takes in one shard, also if it changes nothing. */
   public static final int MAX_READ_BYTES_PER_SHARD = 64 << 20;
 
+  /** The elements of one put's {@code if_within}. */
+  public static final int MAX_WINDOW_LIMITS = 8;
+
+  /** The stored edges that an {@code if_within} reads without {@code window_aggregates}. */
+  public static final int MAX_UNDECLARED_WINDOW_EDGES = 10_000;
+
   /** An upper bound of one encoded change, with both images. */
   public static final int MAX_CHANGE_BYTES = 2 * MAX_PROPERTIES_BYTES + (8 << 10);
 

@@ -95,6 +95,7 @@ public final class ExportSource implements ImportSource, RowFormat {
     if (!(mutation.hasPutVertex() || mutation.hasPutEdge())
         || vertex.hasExpectedVersion()
         || edge.hasExpectedVersion()
+        || edge.getIfWithinCount() > 0
         || vertex.getIfExists()
         || edge.getIfExists()
         || vertex.hasIfMatch()

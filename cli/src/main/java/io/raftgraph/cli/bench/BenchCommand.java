@@ -13,5 +13,6 @@ import picocli.CommandLine.Command;
       LoadCommand.class,
       OperationsCommand.class,
       ShapesCommand.class,
+      HubCommand.class,
     })
 public final class BenchCommand {}

@@ -10,6 +10,7 @@ import io.raftgraph.protocol.v1.Property;
 import io.raftgraph.protocol.v1.PropertyMap;
 import io.raftgraph.protocol.v1.PutVertex;
 import io.raftgraph.protocol.v1.VertexId;
+import io.raftgraph.protocol.v1.WindowLimit;
 import io.raftgraph.server.json.ProtoJson;
 import java.util.List;
 import java.util.Map;
@@ -74,6 +75,13 @@ final class MutationOptions {
       description = "Fail unless the present properties match this filter.")
   @Nullable String filter;
 
+  @Option(
+      names = "--if-within",
+      paramLabel = "JSON",
+      description =
+          "Fail if the source's edges would exceed this window_ms with max_count, or with property and max_sum. Repeatable.")
+  List<String> windowLimits = List.of();
+
   @Spec CommandSpec mixin = CommandSpec.create();
 
   @Spec(Spec.Target.MIXEE)
@@ -93,6 +101,11 @@ final class MutationOptions {
       mutation =
           Mutations.withIfMatch(
               mutation, ProtoJson.parse(filter.getBytes(UTF_8), Filter.newBuilder()).build());
+    }
+    for (String limit : windowLimits) {
+      mutation =
+          Mutations.withIfWithin(
+              mutation, ProtoJson.parse(limit.getBytes(UTF_8), WindowLimit.newBuilder()).build());
     }
     return isErasure ? Mutations.withErasure(mutation) : mutation;
   }
@@ -137,7 +150,8 @@ final class MutationOptions {
         "--target",
         "--key",
         "--timestamp-ms",
-        "--properties");
+        "--properties",
+        "--if-within");
     Mutation.Builder mutation = Mutations.putEdge(source, label, target, key, Map.of()).toBuilder();
     mutation.getPutEdgeBuilder().addAllProperties(parseProperties());
     if (timestampMs != null) {
@@ -148,7 +162,8 @@ final class MutationOptions {
 
   private void allowOnlyOptions(String operation, String... allowedOptions) {
     for (String option : listGivenOptions()) {
-      boolean isAllowedCondition = option.startsWith("--if-") && deletedDirection == null;
+      boolean isAllowedCondition =
+          List.of("--if-exists", "--if-match").contains(option) && deletedDirection == null;
       if (!isAllowedCondition && !List.of(allowedOptions).contains(option)) {
         throw new ParameterException(
             command.commandLine(), option + " does not apply to " + operation);

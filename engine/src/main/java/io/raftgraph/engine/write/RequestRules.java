@@ -45,7 +45,7 @@ final class RequestRules {
     hasCondition |= mutation.hasCondition();
     if (hasCondition && hasSeveralVertices && !allowsPartial) {
       throw createInvalidError(
-          "a request with expected_version, if_exists or if_match",
+          "a request with expected_version, if_exists, if_match or if_within",
           "needs all mutations to have the same vertex or source, because a failed condition stops"
               + " only one shard's mutations; split the request or set allow_partial");
     }

@@ -39,6 +39,7 @@ public final class MutationValidator {
   private final PropertyEncoder properties = new PropertyEncoder("properties", false);
   private final PropertyEncoder increments = new PropertyEncoder("increments", true);
   private final WireWriter filter = new WireWriter(0);
+  private final WindowLimitEncoder windowLimits = new WindowLimitEncoder();
   private boolean hasFilter;
   private int timestampMerge;
   private int kindBytes;
@@ -100,6 +101,7 @@ public final class MutationValidator {
     target.clear();
     properties.clear();
     increments.clear();
+    windowLimits.clear();
   }
 
   /** A field number up to 11 has the same meaning in every kind of mutation that has it. */
@@ -139,6 +141,9 @@ public final class MutationValidator {
     }
     if (fields.fieldNumber() == PutEdge.IF_EXISTS_FIELD_NUMBER) {
       view.mustExist = fields.number() != 0;
+    } else if (fields.fieldNumber() == PutEdge.IF_WITHIN_FIELD_NUMBER) {
+      windowLimits.addLimit(fields.bytes());
+      windowLimits.finishLimits(view.windowLimits);
     } else {
       fields.bytes().writeTo(hasFilter ? filter : filter.clear());
       hasFilter = true;

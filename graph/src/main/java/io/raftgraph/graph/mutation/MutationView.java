@@ -5,9 +5,12 @@ import io.raftgraph.graph.store.Varints;
 import io.raftgraph.protocol.v1.Change.Cause;
 import io.raftgraph.protocol.v1.DeleteEdges;
 import io.raftgraph.protocol.v1.Mutation.KindCase;
+import io.raftgraph.protocol.v1.PutEdge;
 import io.raftgraph.protocol.v1.VertexId;
+import io.raftgraph.protocol.v1.WindowLimit;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
+import java.util.List;
 
 /**
  * A validated mutation as slices of other buffers, and its encoding between a coordinator and a
@@ -23,6 +26,9 @@ public final class MutationView {
 
   /** Set beside the kind, if {@link #mustExist} and {@link #filter} are encoded. */
   private static final int HAS_STATE_CONDITION = 64;
+
+  /** Set beside the kind, if {@link #windowLimits} is encoded. */
+  private static final int HAS_WINDOW_LIMITS = 32;
 
   private static final byte[] EMPTY = new byte[0];
 
@@ -45,6 +51,9 @@ public final class MutationView {
   /** The encoded {@code Filter} of {@code if_match}; empty if there is none. */
   public final Slice filter = new Slice();
 
+  /** An encoded {@code PutEdge} with only {@code if_within}; empty if there is none. */
+  public final Slice windowLimits = new Slice();
+
   public KindCase kind = KindCase.KIND_NOT_SET;
   public Cause cause = Cause.WRITE;
   public boolean isReplace;
@@ -62,6 +71,7 @@ public final class MutationView {
     setFlags(0);
     properties.wrap(EMPTY);
     increments.wrap(EMPTY);
+    windowLimits.wrap(EMPTY);
     clearStateCondition();
     return this;
   }
@@ -75,11 +85,14 @@ public final class MutationView {
   }
 
   public boolean hasCondition() {
-    return hasExpectedVersion || hasStateCondition();
+    return hasExpectedVersion || hasStateCondition() || !windowLimits.isEmpty();
   }
 
   public void encode(WireWriter output) {
-    output.writeByte(kind.getNumber() | (hasStateCondition() ? HAS_STATE_CONDITION : 0));
+    output.writeByte(
+        kind.getNumber()
+            | (hasStateCondition() ? HAS_STATE_CONDITION : 0)
+            | (windowLimits.isEmpty() ? 0 : HAS_WINDOW_LIMITS));
     output.writeByte(
         (isReplace ? REPLACE : 0)
             | (hasTimestamp ? HAS_TIMESTAMP : 0)
@@ -108,11 +121,14 @@ public final class MutationView {
     if (hasStateCondition()) {
       filter.writeDelimited(output.writeBoolean(mustExist));
     }
+    if (!windowLimits.isEmpty()) {
+      windowLimits.writeDelimited(output);
+    }
   }
 
   public MutationView decode(WireReader input) {
     int header = input.readByte();
-    kind = KindCase.forNumber(header & ~HAS_STATE_CONDITION);
+    kind = KindCase.forNumber(header & ~(HAS_STATE_CONDITION | HAS_WINDOW_LIMITS));
     setFlags(input.readByte());
     vertex.readDelimited(input);
     if (isEdge()) {
@@ -134,7 +150,16 @@ public final class MutationView {
     } else if (hasStateCondition()) {
       clearStateCondition();
     }
+    if ((header & HAS_WINDOW_LIMITS) != 0) {
+      windowLimits.readDelimited(input);
+    } else if (!windowLimits.isEmpty()) {
+      windowLimits.wrap(EMPTY);
+    }
     return this;
+  }
+
+  public List<WindowLimit> parseWindowLimits() {
+    return windowLimits.parseMessage(PutEdge.parser()).getIfWithinList();
   }
 
   private boolean hasStateCondition() {

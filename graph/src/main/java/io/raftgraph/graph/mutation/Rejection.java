@@ -35,7 +35,7 @@ public enum Rejection {
   DELETION_IN_PROGRESS(
       6,
       ErrorCode.UNAVAILABLE,
-      "a delete_vertex of a named vertex, or a change to a schema that the write violates, is in progress; retry later"),
+      "a delete_vertex of a named vertex, a change to a schema that the write violates, or the computation of window aggregates is in progress; retry later"),
   ELEMENT_MISSING(
       7, ErrorCode.CONDITION_FAILED, "if_exists is set, and the element does not exist"),
   FILTER_MISMATCH(8, ErrorCode.CONDITION_FAILED, "the element's properties do not match if_match"),
@@ -45,6 +45,18 @@ public enum Rejection {
       "the stored properties and edge lists that the request reads in one shard exceed "
           + Limits.MAX_READ_BYTES_PER_SHARD
           + " bytes; split the request"),
+  /** Its detail names the limit. */
+  WINDOW_LIMIT_EXCEEDED(
+      10, ErrorCode.CONDITION_FAILED, "with this edge, the source's window would exceed "),
+  WINDOW_NOT_NUMERIC(
+      11,
+      ErrorCode.INVALID_ARGUMENT,
+      "the property of if_within has a value in the window that is not a number"),
+  WINDOW_TOO_LARGE(
+      12,
+      ErrorCode.LIMIT_EXCEEDED,
+      "the window of if_within has more than %d edges or %d bytes; declare window_aggregates for its label and property in the schema"
+          .formatted(Limits.MAX_UNDECLARED_WINDOW_EDGES, Limits.MAX_READ_BYTES_PER_SHARD)),
   /** Its description is logged with each rejection. */
   SCHEMA_VIOLATION(20, ErrorCode.INVALID_ARGUMENT, "");
 

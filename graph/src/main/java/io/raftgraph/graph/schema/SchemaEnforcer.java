@@ -11,6 +11,7 @@ import io.raftgraph.protocol.Limits;
 import io.raftgraph.protocol.v1.Filter;
 import io.raftgraph.protocol.v1.Mutation.KindCase;
 import io.raftgraph.protocol.v1.Property;
+import io.raftgraph.protocol.v1.WindowLimit;
 import org.jspecify.annotations.Nullable;
 
 /** Applies a {@link ShardSchema} to the mutations that a leader evaluates. Not thread-safe. */
@@ -118,6 +119,13 @@ public final class SchemaEnforcer {
     }
     if (!mutation.filter.isEmpty()) {
       checkFilter(checker, mutation, mutation.filter.parseMessage(Filter.parser()));
+    }
+    if (!mutation.windowLimits.isEmpty()) {
+      for (WindowLimit limit : mutation.parseWindowLimits()) {
+        if (limit.hasMaxSum()) {
+          checkPropertyName(checker, mutation, Slice.of(limit.getProperty()));
+        }
+      }
     }
   }
 

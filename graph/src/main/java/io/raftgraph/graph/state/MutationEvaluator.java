@@ -29,6 +29,7 @@ final class MutationEvaluator {
   private final ResultWriter results;
   private final long versionOffset;
   private final SchemaEnforcer schema;
+  private final WindowLimitChecker windowLimits;
   private final PropertyMerger merger = new PropertyMerger();
   private final ChangeView edgeChange = new ChangeView();
   private @Nullable CompiledFilter lastFilter;
@@ -47,6 +48,7 @@ final class MutationEvaluator {
     this.graph = graph;
     this.deletions = deletions;
     this.results = results;
+    this.windowLimits = new WindowLimitChecker(state.getGraph(), graph);
     this.versionOffset = versionOffset;
   }
 
@@ -112,7 +114,7 @@ final class MutationEvaluator {
     if (edge == null) {
       graph.ensureOwner(put.vertex);
       long timestampMs = put.hasTimestamp ? put.timestampMs : entry.loggedTimeMs();
-      results.addResult(Outcome.CREATED, appendEdgeChange(put, null, after, timestampMs));
+      results.addResult(Outcome.CREATED, appendPut(put, null, after, timestampMs));
       return;
     }
     boolean keepsTimestamp =
@@ -124,8 +126,18 @@ final class MutationEvaluator {
 
       results.addResult(Outcome.UNCHANGED, edge.version);
     } else {
-      results.addResult(Outcome.UPDATED, appendEdgeChange(put, edge, after, timestampMs));
+      results.addResult(Outcome.UPDATED, appendPut(put, edge, after, timestampMs));
     }
+  }
+
+  /** Returns the new version. The limits then see the edge like any other pending one. */
+  private long appendPut(
+      MutationView put, @Nullable Element before, Slice after, long timestampMs) {
+    long version = appendEdgeChange(put, before, after, timestampMs);
+    if (!put.windowLimits.isEmpty()) {
+      windowLimits.checkLimits(put, timestampMs);
+    }
+    return version;
   }
 
   private void deleteEdge(MutationView delete) {

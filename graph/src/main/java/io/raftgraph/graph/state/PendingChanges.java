@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The changes that a leader has evaluated but not yet applied: a ring indexed by sequence, with
- * hash chains by element that run from newer to older changes.
+ * hash chains by element and by the owner of an edge half, which run from newer to older changes.
  *
  * <p>It refers to the entries' own bytes. A chain ends at the first sequence that is no longer
  * pending, so applying an entry needs no removal from the hash table.
@@ -38,13 +38,15 @@ final class PendingChanges {
   /** The offset in the entry's payload in the high half, and the length in the low half. */
   private static final int EXTENT = 4;
 
-  private static final int SLOT_LONGS = 5;
+  private static final int OLDER_OWNER_SEQUENCE = 5;
+  private static final int SLOT_LONGS = 6;
 
   private final EntryWriter openEntry;
   private final Slice encoded = new Slice();
   private int capacity = MIN_CAPACITY;
   private long[] slots = new long[MIN_CAPACITY * SLOT_LONGS];
   private long[] newestSequenceByBucket = new long[MIN_CAPACITY];
+  private long[] newestSequenceByOwnerBucket = new long[MIN_CAPACITY];
 
   /** The payload of each closed entry, at the ring index of its first change. */
   private byte[] @Nullable [] payloads = new byte[MIN_CAPACITY][];
@@ -68,7 +70,7 @@ final class PendingChanges {
   /**
    * Adds the change that was just appended to the open entry.
    *
-   * @param edgeOwnerHash for a put of an edge half, the hash of its owner; otherwise 0
+   * @param edgeOwnerHash for a change of an edge half, the hash of its owner; otherwise 0
    */
   void add(Slice change, long elementHash, long edgeOwnerHash) {
     if (nextSequence - firstSequence == capacity) {
@@ -93,14 +95,20 @@ final class PendingChanges {
     return followChain(slots[slot + OLDER_SEQUENCE], slots[slot + ELEMENT_HASH]);
   }
 
-  /** Scans for the newest edge put before {@code sequence} that has {@code edgeOwnerHash}. */
-  long findEdgePutBefore(long sequence, long edgeOwnerHash) {
-    for (long candidate = sequence - 1; candidate >= firstSequence; candidate--) {
-      if (slots[getSlot(candidate) + EDGE_OWNER_HASH] == edgeOwnerHash) {
-        return candidate;
-      }
-    }
-    return NONE;
+  /** Returns whether no later change has the element hash of {@code sequence}. */
+  boolean isNewest(long sequence) {
+    return findNewest(slots[getSlot(sequence) + ELEMENT_HASH]) == sequence;
+  }
+
+  /** Returns the newest change of an edge half whose owner has {@code ownerHash}, or none. */
+  long findNewestOfOwner(long ownerHash) {
+    return followOwnerChain(newestSequenceByOwnerBucket[getIndex(ownerHash)], ownerHash);
+  }
+
+  /** Returns the next older change with the owner hash of {@code sequence}, or {@link #NONE}. */
+  long findOlderOfOwner(long sequence) {
+    int slot = getSlot(sequence);
+    return followOwnerChain(slots[slot + OLDER_OWNER_SEQUENCE], slots[slot + EDGE_OWNER_HASH]);
   }
 
   /** Returns the encoded change, valid until the next call. */
@@ -119,6 +127,10 @@ final class PendingChanges {
   void rollBack(long sequence) {
     while (nextSequence > sequence) {
       int slot = getSlot(--nextSequence);
+      if (slots[slot + EDGE_OWNER_HASH] != 0) {
+        newestSequenceByOwnerBucket[getIndex(slots[slot + EDGE_OWNER_HASH])] =
+            slots[slot + OLDER_OWNER_SEQUENCE];
+      }
       if (slots[slot + ELEMENT_HASH] != UNINDEXED) {
         newestSequenceByBucket[getIndex(slots[slot + ELEMENT_HASH])] = slots[slot + OLDER_SEQUENCE];
       }
@@ -164,12 +176,20 @@ final class PendingChanges {
   }
 
   private long followChain(long sequence, long elementHash) {
+    return followChain(sequence, ELEMENT_HASH, elementHash, OLDER_SEQUENCE);
+  }
+
+  private long followOwnerChain(long sequence, long ownerHash) {
+    return followChain(sequence, EDGE_OWNER_HASH, ownerHash, OLDER_OWNER_SEQUENCE);
+  }
+
+  private long followChain(long sequence, int hashField, long hash, int olderField) {
     while (sequence >= firstSequence) {
       int slot = getSlot(sequence);
-      if (slots[slot + ELEMENT_HASH] == elementHash) {
+      if (slots[slot + hashField] == hash) {
         return sequence;
       }
-      sequence = slots[slot + OLDER_SEQUENCE];
+      sequence = slots[slot + olderField];
     }
     return NONE;
   }
@@ -182,6 +202,7 @@ final class PendingChanges {
     slots = new long[capacity * SLOT_LONGS];
     payloads = new byte[capacity][];
     newestSequenceByBucket = new long[capacity];
+    newestSequenceByOwnerBucket = new long[capacity];
     for (long sequence = firstSequence; sequence < nextSequence; sequence++) {
       int oldIndex = (int) sequence & (oldPayloads.length - 1);
       System.arraycopy(oldSlots, oldIndex * SLOT_LONGS, slots, getSlot(sequence), SLOT_LONGS);
@@ -192,6 +213,11 @@ final class PendingChanges {
 
   private void linkSlot(long sequence) {
     int slot = getSlot(sequence);
+    if (slots[slot + EDGE_OWNER_HASH] != 0) {
+      int ownerBucket = getIndex(slots[slot + EDGE_OWNER_HASH]);
+      slots[slot + OLDER_OWNER_SEQUENCE] = newestSequenceByOwnerBucket[ownerBucket];
+      newestSequenceByOwnerBucket[ownerBucket] = sequence;
+    }
     if (slots[slot + ELEMENT_HASH] == UNINDEXED) {
       return;
     }

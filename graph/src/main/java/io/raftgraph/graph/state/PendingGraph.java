@@ -9,6 +9,7 @@ import io.raftgraph.graph.store.PropertyReader;
 import io.raftgraph.graph.store.SizedPropertySource;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.store.VertexCursor;
+import io.raftgraph.graph.traversal.WindowTotal;
 import io.raftgraph.protocol.v1.Change.Cause;
 import io.raftgraph.protocol.v1.Change.Operation;
 import io.raftgraph.protocol.v1.DeleteEdges;
@@ -65,6 +66,8 @@ final class PendingGraph {
   private final Element foundVertex = new Element();
   private final Element foundEdge = new Element();
   private final ChangeView pending = new ChangeView();
+  private final ChangeView ownerChange = new ChangeView();
+  private final EdgeCursor replacedEdge = new EdgeCursor();
   private final ChangeView vertexChange = new ChangeView();
   private final Slice noProperties = new Slice();
 
@@ -123,11 +126,12 @@ final class PendingGraph {
     }
     long ownerHash = hashVertex(cursor.vertex());
     ChangeView put = new ChangeView();
-    for (long sequence = changes.findEdgePutBefore(changes.getNextSequence(), ownerHash);
+    for (long sequence = changes.findNewestOfOwner(ownerHash);
         sequence != PendingChanges.NONE;
-        sequence = changes.findEdgePutBefore(sequence, ownerHash)) {
+        sequence = changes.findOlderOfOwner(sequence)) {
       readBytes += PENDING_EDGE_BYTES + changes.getChange(sequence).length();
-      if (cursor.selects(put.decode(changes.getChange(sequence)))
+      if (put.decode(changes.getChange(sequence)).isPut()
+          && cursor.selects(put)
           && findPendingEdge(
               put.getOwner(), put.getDirection(), put.label, put.getNeighbor(), put.key)
           && pending.sequence == sequence) {
@@ -135,6 +139,46 @@ final class PendingGraph {
       }
     }
     return false;
+  }
+
+  /**
+   * Corrects {@code total}, which has the applied out edges of {@code source} with {@code label}
+   * from {@code fromMs} on, by their pending changes. The cost follows the changes of the source.
+   */
+  void addPendingOutEdges(Slice source, Slice label, long fromMs, WindowTotal total) {
+    ChangeView change = ownerChange;
+    for (long sequence = changes.findNewestOfOwner(hashVertex(source));
+        sequence != PendingChanges.NONE;
+        sequence = changes.findOlderOfOwner(sequence)) {
+      readBytes += PENDING_EDGE_BYTES + changes.getChange(sequence).length();
+      if (change.decode(changes.getChange(sequence)).isInEdge()
+          || !change.source.equals(source)
+          || !change.label.equals(label)
+          || !isNewestChange(change)) {
+        continue;
+      }
+      if (change.isPut() && change.timestampMs >= fromMs) {
+        total.addEdge((name, reader) -> reader.wrap(change.after).find(name));
+      }
+      boolean isCreation =
+          change.isPut() && !change.hasBefore && changes.findOlder(sequence) == PendingChanges.NONE;
+      if (!isCreation
+          && replacedEdge.find(applied, source, EdgeDirection.OUT, label, change.target, change.key)
+          && replacedEdge.timestampMs() >= fromMs) {
+        total.subtractEdge(replacedEdge);
+      }
+    }
+  }
+
+  private boolean isNewestChange(ChangeView outChange) {
+    return changes.isNewest(outChange.sequence)
+        || (findPendingEdge(
+                outChange.source,
+                EdgeDirection.OUT,
+                outChange.label,
+                outChange.target,
+                outChange.key)
+            && pending.sequence == outChange.sequence);
   }
 
   /** Appends a put of {@code vertex} without properties, unless the vertex exists. */
@@ -178,7 +222,7 @@ final class PendingGraph {
         change.isInEdge() && !indexesInHalves
             ? PendingChanges.UNINDEXED
             : hashEdge(ownerHash, change.label, change.getNeighbor(), change.key),
-        change.isPut() ? ownerHash : 0);
+        ownerHash);
   }
 
   /** Appends the in half of {@code outChange}, which it modifies, and first a missing target. */

@@ -80,15 +80,25 @@ final class ExactSums {
 
   /** Returns the double nearest to the sum, which is infinite after an overflow. */
   double getDouble(long[] state, int slot) {
+    return wideSums.containsKey(slot)
+        ? getExactValue(state, slot).doubleValue()
+        : Math.scalb(getUnitCount(state, slot).doubleValue(), -FRACTION_BITS);
+  }
+
+  BigDecimal getExactValue(long[] state, int slot) {
+    return !isDouble(state, slot) && fitsLong(state, slot)
+        ? BigDecimal.valueOf(getLong(state, slot))
+        : new BigDecimal(getUnitCount(state, slot))
+            .multiply(UNIT)
+            .add(wideSums.getOrDefault(slot, BigDecimal.ZERO));
+  }
+
+  private static BigInteger getUnitCount(long[] state, int slot) {
     ByteBuffer bytes = ByteBuffer.allocate(WORD_COUNT * Long.BYTES);
     for (int word = WORD_COUNT - 1; word >= 0; word--) {
       bytes.putLong(state[slot + word]);
     }
-    BigInteger unitCount = new BigInteger(bytes.array());
-    BigDecimal wideSum = wideSums.get(slot);
-    return wideSum == null
-        ? Math.scalb(unitCount.doubleValue(), -FRACTION_BITS)
-        : new BigDecimal(unitCount).multiply(UNIT).add(wideSum).doubleValue();
+    return new BigInteger(bytes.array());
   }
 
   void writePartial(long[] state, int slot, WireWriter output) {

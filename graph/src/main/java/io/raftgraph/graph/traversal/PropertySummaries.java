@@ -6,6 +6,7 @@ import io.raftgraph.graph.store.PropertySource;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
+import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -17,14 +18,14 @@ import java.util.Map;
  *
  * <pre>
  * summary  = edge count, property*
- * property = partial sum, kind and bits of the minimum, those of the maximum, has a non-number
+ * property = partial sum, kind and bits of the minimum, those of the maximum, non-number count
  * </pre>
  */
 public final class PropertySummaries implements EdgeSummarizer {
   private static final int MINIMUM = ExactSums.SLOT_COUNT;
   private static final int MAXIMUM = MINIMUM + Extremes.SLOT_COUNT;
-  private static final int HAS_NON_NUMBER = MAXIMUM + Extremes.SLOT_COUNT;
-  private static final int PROPERTY_SLOTS = HAS_NON_NUMBER + 1;
+  private static final int NON_NUMBER_COUNT = MAXIMUM + Extremes.SLOT_COUNT;
+  private static final int PROPERTY_SLOTS = NON_NUMBER_COUNT + 1;
 
   private final ExactSums sums = new ExactSums();
   private final PropertyReader value = new PropertyReader();
@@ -73,7 +74,7 @@ public final class PropertySummaries implements EdgeSummarizer {
         sums.addDouble(state, slot, value.doubleValue());
         addExtremes(slot, Extremes.KIND_DOUBLE, value.wireValue());
       } else {
-        state[slot + HAS_NON_NUMBER] = 1;
+        state[slot + NON_NUMBER_COUNT]++;
       }
     }
   }
@@ -85,7 +86,7 @@ public final class PropertySummaries implements EdgeSummarizer {
       sums.mergePartial(state, slot, input);
       Extremes.addValue(state, slot + MINIMUM, true, input.readVarint(), input.readVarint());
       Extremes.addValue(state, slot + MAXIMUM, false, input.readVarint(), input.readVarint());
-      state[slot + HAS_NON_NUMBER] |= input.readVarint();
+      state[slot + NON_NUMBER_COUNT] += input.readVarint();
     }
   }
 
@@ -104,10 +105,18 @@ public final class PropertySummaries implements EdgeSummarizer {
     return edgeCount;
   }
 
+  BigDecimal getExactSum(Slice propertyName) {
+    return sums.getExactValue(state, findSlot(propertyName));
+  }
+
+  long getNonNumberCount(Slice propertyName) {
+    return state[findSlot(propertyName) + NON_NUMBER_COUNT];
+  }
+
   /** Returns whether a property that {@code aggregator} reads had a value other than a number. */
   boolean hasNonNumber(Aggregator aggregator) {
     for (int index = 0; index < aggregator.getValueCount(); index++) {
-      if (state[findSlot(aggregator.getName(index)) + HAS_NON_NUMBER] != 0) {
+      if (getNonNumberCount(aggregator.getName(index)) > 0) {
         return true;
       }
     }

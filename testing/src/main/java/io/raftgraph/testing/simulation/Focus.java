@@ -6,7 +6,7 @@ import java.util.List;
 enum Focus {
   /**
    * An ordinary run, and for every tenth seed a recovery, an idle, a minority, a barrier, a schema,
-   * an upgrade and an index run.
+   * an upgrade, a window and an index run.
    */
   MIXED,
   /** A run in which an operator gives up nodes with {@code force-leader}. */
@@ -27,6 +27,9 @@ enum Focus {
   UPGRADES,
   /** A run in which the schema changes all the time, while some writes violate it. */
   SCHEMAS,
+  /** A run in which conditional writes race for one limit, and queries aggregate a long list. */
+  WINDOWS,
+
   /** One of {@link #INDEXED_RUNS}, in which every node holds a traversal index. */
   INDEX;
 
@@ -50,6 +53,7 @@ enum Focus {
           Simulation.runBarrierSeed(seed, coverage, hasIndex);
           SchemaSimulation.runSeed(seed, coverage);
           UpgradeSimulation.runSeed(seed, coverage);
+          WindowSimulation.runSeed(seed, coverage);
           INDEX.runSeed(seed / SEEDS_PER_EXTRA_RUN, coverage);
         }
       }
@@ -59,6 +63,7 @@ enum Focus {
       case MINORITY -> Simulation.runMinoritySeed(seed, coverage, hasIndex);
       case BARRIERS -> Simulation.runBarrierSeed(seed, coverage, hasIndex);
       case SCHEMAS -> SchemaSimulation.runSeed(seed, coverage);
+      case WINDOWS -> WindowSimulation.runSeed(seed, coverage);
       case UPGRADES -> UpgradeSimulation.runSeed(seed, coverage);
       case IDLE -> Simulation.runIdleSeed(seed, coverage, hasIndex);
       case RECOVERY -> RecoverySimulation.runSeed(seed, coverage, hasIndex);

@@ -50,6 +50,21 @@ public final class GraphSamples {
     samples.add("RequestIdentity", identity::encode);
     samples.add("MirrorBatchHeader", new MirrorBatchHeader(2, 7, 201, 202, true, 203)::encode);
     samples.add("MutationView", output -> encodeMutations(createMutations(), output));
+    Mutation.Builder limitedPut = Mutation.newBuilder();
+    limitedPut
+        .getPutEdgeBuilder()
+        .setSource(SOURCE)
+        .setLabel("paid")
+        .setTarget(SOURCE)
+        .addIfWithinBuilder()
+        .setWindowMs(201)
+        .setMaxCount(202)
+        .setProperty("amount")
+        .getMaxSumBuilder()
+        .setIntegerValue(203);
+    samples.add(
+        "MutationView with if_within",
+        output -> encodeMutations(List.of(limitedPut.build()), output));
     byte[] deletion =
         Deletion.encode(
             DeleteEdges.newBuilder().setVertex(SOURCE).build(), true, new long[] {201, 202});

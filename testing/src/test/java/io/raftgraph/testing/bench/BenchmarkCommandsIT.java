@@ -97,6 +97,18 @@ class BenchmarkCommandsIT {
   }
 
   @Test
+  void hubAggregatesAreCorrectWhilePaymentsArrive() throws IOException {
+    JsonNode report =
+        new ObjectMapper()
+            .readTree(
+                runCommand(
+                    "bench hub --edges 5000 --concurrency 4 --duration 1s" + TINY_OPTIONS, 0));
+
+    assertThat(report.get("violation_count").asInt()).isZero();
+    assertThat(report.get("queries_per_second").asDouble()).isPositive();
+  }
+
+  @Test
   void paymentsRefuseAClusterWithUnrecordedWrites(@TempDir Path directory) throws IOException {
     try (TestCluster cluster = TestCluster.start(directory.resolve("cluster"))) {
       String command =

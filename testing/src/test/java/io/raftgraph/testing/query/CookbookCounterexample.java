@@ -133,6 +133,7 @@ record CookbookCounterexample(String heading, List<Mutation> graph, List<String>
               List.of(putPayment("settled")),
               List.of(CONDITION_FAILED, CONDITION_FAILED)),
           create("Late updates", CONDITION_FAILED, putPayment("refunded")),
+          create("Spending limit", CONDITION_FAILED, putTransfer("pia", "max", 0, 9601)),
           new CookbookCounterexample(
               "Device links",
               List.of(putUse("pia", "d7", 20_000)),

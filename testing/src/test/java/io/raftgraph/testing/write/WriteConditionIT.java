@@ -14,12 +14,16 @@ import io.raftgraph.protocol.v1.Value;
 import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.protocol.v1.WriteRequest;
 import io.raftgraph.protocol.v1.WriteResponse;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** {@code if_exists} and {@code if_match}, through every interface. */
+/** {@code if_exists}, {@code if_match} and {@code if_within}, through every interface. */
 final class WriteConditionIT extends SharedClusterBase {
   private static final Filter IS_PENDING =
       Filter.newBuilder().setProperty("status").setEq(Elements.createValue("pending")).build();
@@ -44,6 +48,56 @@ final class WriteConditionIT extends SharedClusterBase {
         .isEqualTo(MutationResult.Outcome.UPDATED);
     assertThatThrownBy(() -> api.sendRequest(cluster, settle))
         .hasMessageContaining("do not match if_match");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void paymentAboveTheLimitIsRefusedAndItsRetryKeepsThatOutcome(ClientInterface api) {
+    VertexId card = Elements.createVertexId("card", "limited-" + api);
+    cluster.getClient().write(createLimitedPayment(card, "p1", 700));
+    WriteRequest second =
+        Mutations.createRequest(createLimitedPayment(card, "p2", 301)).toBuilder()
+            .setRequestId("second-" + api)
+            .build();
+    String refusal = "window would exceed if_within[0].max_sum";
+    assertThatThrownBy(() -> api.sendRequest(cluster, second)).hasMessageContaining(refusal);
+
+    cluster.getClient().write(createLimitedPayment(card, "p1", 699));
+    assertThatThrownBy(() -> api.sendRequest(cluster, second)).hasMessageContaining(refusal);
+    WriteRequest renewed = second.toBuilder().setRequestId("renewed-" + api).build();
+    assertThat(((WriteResponse) api.sendRequest(cluster, renewed)).getResults(0).getOutcome())
+        .isEqualTo(MutationResult.Outcome.CREATED);
+  }
+
+  @Test
+  void concurrentPaymentsFillTheLimitExactly() {
+    VertexId card = Elements.createVertexId("card", "racing");
+    List<CompletableFuture<Boolean>> results =
+        IntStream.range(0, 200)
+            .mapToObj(number -> createLimitedPayment(card, "p" + number, 10))
+            .map(cluster.getClient()::writeAsync)
+            .map(write -> write.handle((_, failure) -> failure == null))
+            .toList();
+    assertThat(results.stream().filter(CompletableFuture::join)).hasSize(100);
+    assertThat(graph.countEdges(card)).isEqualTo(100);
+  }
+
+  @Test
+  void commandOptionLimitsTheCountOfAWindow() {
+    String put =
+        "write --source=card:counted --label=paid --target=merchant:m --if-within={\"window_ms\":3600000,\"max_count\":1} --key=";
+    cluster.runCommand((put + "p1").split(" ")).requireSuccess();
+    assertThatThrownBy(() -> cluster.runCommand((put + "p2").split(" ")).requireSuccess())
+        .hasMessageContaining("if_within[0].max_count");
+  }
+
+  private static Mutation createLimitedPayment(VertexId card, String key, long amount) {
+    VertexId merchant = Elements.createVertexId("merchant", "m");
+    return Mutations.withMaxSum(
+        Mutations.putEdge(card, "paid", merchant, key, Map.of("amount", amount)),
+        Duration.ofDays(1),
+        "amount",
+        1000);
   }
 
   @Test
