@@ -15,10 +15,12 @@ import io.raftgraph.testing.history.PromiseViolation;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -76,6 +78,8 @@ final class CommitObserver implements ReplicaListener {
   /** A map with the latest recovery plan that any node has started. */
   private ClusterMap latestPlanMap = ClusterMap.getDefaultInstance();
 
+  private final Set<Long> startedPlanIds = new HashSet<>();
+
   CommitObserver(Scheduler scheduler, int shardCount, Coverage coverage) {
     this.scheduler = scheduler;
     this.coverage = coverage;
@@ -96,8 +100,14 @@ final class CommitObserver implements ReplicaListener {
     return RecoveryPlans.getPlan(latestPlanMap);
   }
 
+  /** Returns whether a node has started a plan that is no predecessor of the latest one. */
+  boolean hasIndependentPlan() {
+    return !RecoveryPlans.listPlanIds(latestPlanMap).containsAll(startedPlanIds);
+  }
+
   /** Notes the plans of a node's {@code map}. */
   void observePlans(ClusterMap map) {
+    map.getRecoveryPlansList().forEach(plan -> startedPlanIds.add(plan.getId()));
     if (latestPlanMap.getNodesCount() == 0
         || RecoveryPlans.getPlan(map).getTimeMs() > getLatestPlan().getTimeMs()) {
       latestPlanMap = map;

@@ -229,6 +229,9 @@ final class RecoverySimulation {
           members.stream()
               .filter(machine -> requireNonNull(machine.process).getEngine().getNode().isFenced())
               .toList();
+      if (!fencedMembers.isEmpty() && !cluster.observer.hasIndependentPlan()) {
+        throw new PromiseViolation("fence", "no independent plan has fenced", fencedMembers);
+      }
       fencedMembers.forEach(machine -> cluster.crashNode(machine, 0));
       if (members.isEmpty() || !fencedMembers.isEmpty()) {
         continue;
