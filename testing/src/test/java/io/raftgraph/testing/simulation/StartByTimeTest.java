@@ -124,6 +124,21 @@ final class StartByTimeTest {
   }
 
   @Test
+  void nodeWithAnUnconfirmedClockRefusesATimeInMicroseconds() {
+    cluster.runFor(Duration.ofSeconds(10));
+    cluster.crashNode(1, Duration.ofMinutes(2));
+    cluster.isolateNode(1);
+    cluster.runFor(Duration.ofSeconds(123));
+
+    var subscriber =
+        cluster.subscribe(
+            1, SubscribeRequest.newBuilder().setFromTimeMs(1000 * cluster.getTrueTimeMs()));
+    cluster.runUntil(() -> subscriber.isClosed);
+
+    assertThat(subscriber.error.getCode()).isEqualTo(ErrorCode.INVALID_ARGUMENT);
+  }
+
+  @Test
   void presentIsAcceptedAfterAForwardJumpOfOverAMinute() {
     cluster.runFor(Duration.ofSeconds(10));
     setClockErrors(Duration.ofMinutes(-5));

@@ -13,6 +13,7 @@ import io.raftgraph.engine.shard.Waiter;
 import io.raftgraph.engine.stream.StreamErrors;
 import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.graph.log.EntryReader;
+import io.raftgraph.protocol.Limits;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.ResumeToken;
 import io.raftgraph.protocol.Timestamps;
@@ -86,7 +87,9 @@ public final class PositionFinder {
 
   private void handleFindTime(Replica replica, Caller caller, long timeMs) {
     Timestamps.checkNotInSeconds("from_time_ms", timeMs);
-    if (timeMs > clock.getMaxLagMs() + clock.getTimeMs() + MAX_FUTURE_TIME_MS) {
+    // The lag of an unconfirmed clock has no bound.
+    long maxTimeMs = clock.getMaxLagMs() + clock.getTimeMs() + MAX_FUTURE_TIME_MS;
+    if (timeMs > Math.min(maxTimeMs, Limits.MAX_TIMESTAMP_MS)) {
       throw new RaftGraphException(
           ErrorCode.INVALID_ARGUMENT,
           "from_time_ms is in the future; it counts milliseconds since 1970-01-01T00:00:00Z");
