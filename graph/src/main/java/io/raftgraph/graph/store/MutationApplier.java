@@ -112,7 +112,7 @@ final class MutationApplier {
     }
     record.wrap(array, bodyOffset);
     long oldTimestampMs = kind == INSERT_EDGE ? record.timestampMs : removeExistingEdge(store);
-    store.getWindowSummaries().markChanged(list, record, oldTimestampMs);
+    store.getWindowSummaries().markChanged(list, record, kind == INSERT_EDGE, oldTimestampMs);
     EdgeMoves moves = store.getEdgeMoves();
     if (kind == DELETE_EDGE) {
       moves.addDeletion(hashEdge(array, offset + 1), oldTimestampMs);

@@ -4,7 +4,7 @@ import java.util.List;
 
 /**
  * A node of a {@link SummaryTree}. It covers the positions after the preceding node's {@link
- * #last}, through its own. Only {@link #isStale} changes.
+ * #last}, through its own.
  */
 final class SummaryNode {
   /** Empty in a leaf. */
@@ -13,12 +13,12 @@ final class SummaryNode {
   /** The sort key of the last edge. It is that of a stored edge, so no deleted key remains. */
   final EdgeRecord last;
 
-  final long newestTimestampMs;
-  final long edgeCount;
-  final byte[] summary;
+  long newestTimestampMs;
+  long edgeCount;
+  byte[] summary;
 
   /** The number of children, or the cost of scanning a leaf in units of reading one edge. */
-  final int weight;
+  int weight;
 
   /** Whether an edge of the node's range has changed. Set only within an update of the store. */
   boolean isStale;

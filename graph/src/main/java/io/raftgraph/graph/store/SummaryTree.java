@@ -6,9 +6,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A B+ tree of the summaries of one edge list. It covers a prefix of the list in edge order; the
- * remaining, older edges are its <em>tail</em>. Building it and keeping it current are the same
- * operation: {@link #refreshNodes} computes the stale leaves and a part of the tail from the store.
- * No value is ever subtracted, so a delete is as exact as an insertion.
+ * remaining, older edges are its <em>tail</em>. A new edge is added to the nodes above it. Every
+ * other change makes them stale, and {@link #refreshNodes} computes those again from the store, so
+ * no value is ever subtracted. The same operation splits leaves and extends the tree.
  */
 final class SummaryTree {
   /** A new leaf has from this to twice this weight, unless its range has less. */
@@ -58,15 +58,49 @@ final class SummaryTree {
 
   /** Marks the nodes whose range has {@code position}. */
   void markStale(EdgeRecord position) {
-    List<SummaryNode> nodes = roots;
-    for (int index = 0; index < nodes.size(); ) {
-      SummaryNode node = nodes.get(index++);
-      if (position.compare(node.last, store.labels) <= 0) {
-        node.isStale = true;
-        nodes = node.children;
-        index = 0;
+    for (SummaryNode node = findNode(roots, position);
+        node != null;
+        node = findNode(node.children, position)) {
+      node.isStale = true;
+    }
+  }
+
+  /** Adds {@code edge}, which the list did not have, to the nodes whose range has it. */
+  void addEdge(EdgeRecord edge) {
+    int propertiesOffset = edge.propertiesOffset();
+    PropertySource properties =
+        (name, reader) ->
+            PropertyCodec.findProperty(
+                edge.array, propertiesOffset, edge.end, name, store.propertyPrefixes, reader);
+    for (SummaryNode node = findNode(roots, edge);
+        node != null;
+        node = findNode(node.children, edge)) {
+      summarizer.addSummary(node.summary);
+      summarizer.addEdge(properties);
+      node.summary = summarizer.takeSummary();
+      node.edgeCount++;
+      node.newestTimestampMs = Math.max(node.newestTimestampMs, edge.timestampMs);
+      if (node.isLeaf()) {
+        node.weight += getWeight(edge.end - propertiesOffset);
+        if (node.weight >= 2 * LEAF_WEIGHT) {
+          markStale(edge);
+        }
       }
     }
+  }
+
+  /** Returns the one of {@code nodes} whose range has {@code position}; null if it follows all. */
+  private @Nullable SummaryNode findNode(List<SummaryNode> nodes, EdgeRecord position) {
+    for (int index = 0; index < nodes.size(); index++) {
+      if (position.compare(nodes.get(index).last, store.labels) <= 0) {
+        return nodes.get(index);
+      }
+    }
+    return null;
+  }
+
+  private static int getWeight(int propertyBytes) {
+    return 1 + propertyBytes / PROPERTY_BYTES_PER_WEIGHT;
   }
 
   /** Replaces the stale nodes, and covers further edges of the tail up to {@code tailWeight}. */
@@ -147,7 +181,7 @@ final class SummaryTree {
     int weight = 0;
     cursor.openAfter(store, vertex, direction, label, after);
     while (cursor.next()) {
-      int edgeWeight = 1 + cursor.getStoredPropertyBytes() / PROPERTY_BYTES_PER_WEIGHT;
+      int edgeWeight = getWeight(cursor.getStoredPropertyBytes());
       if (last == null || cursor.getRecord().compare(last, store.labels) > 0) {
         if (tailWeight <= 0) {
           break;

@@ -1,6 +1,6 @@
 package io.raftgraph.graph.store;
 
-/** Receives the edges of a window in edge order, singly or as summaries of consecutive edges. */
+/** Accumulates edges, singly or as summaries. The result must not depend on their order. */
 public interface WindowSink {
   void addEdge(PropertySource edge);
 

@@ -108,8 +108,10 @@ public final class WindowSummaries {
   /**
    * Notes that the edge with the identity of {@code record} leaves {@code oldTimestampMs}, and
    * takes the timestamp of {@code record}. {@link #refreshTrees} must follow in the same update.
+   *
+   * @param isNew whether the edge is known to be absent so far
    */
-  void markChanged(ListId list, EdgeRecord record, long oldTimestampMs) {
+  void markChanged(ListId list, EdgeRecord record, boolean isNew, long oldTimestampMs) {
     if (summarizersByLabel.isEmpty()) {
       return;
     }
@@ -130,6 +132,10 @@ public final class WindowSummaries {
     }
     if (tree.changeCount++ == 0) {
       changedTrees.add(tree);
+    }
+    if (isNew) {
+      tree.addEdge(record);
+      return;
     }
     tree.markStale(record);
     if (oldTimestampMs != record.timestampMs) {

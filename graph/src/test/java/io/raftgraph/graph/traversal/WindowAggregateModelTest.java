@@ -17,6 +17,7 @@ import io.raftgraph.protocol.v1.PropertyMap;
 import io.raftgraph.protocol.v1.Step;
 import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.protocol.wire.WireWriter;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -37,16 +38,18 @@ final class WindowAggregateModelTest {
   @AutoClose private final GraphStore declared = new GraphStore();
   @AutoClose private final GraphStore scanned = new GraphStore();
   @AutoClose private final LocalRead read = new LocalRead();
+  private final BitSet storedKeys = new BitSet();
   private SplittableRandom random = new SplittableRandom(0);
   private int timestampCount = 1 << 20;
   private double doubleProbability;
   private double unusualProbability;
+  private boolean hasOnlyZeros;
   private long version;
   private long examinedCount;
 
   /** {@code -DseedCount} adds seeds. */
   static LongStream listSeeds() {
-    return LongStream.range(0, Long.getLong("seedCount", 4));
+    return LongStream.range(0, Long.getLong("seedCount", 5));
   }
 
   @ParameterizedTest
@@ -56,6 +59,7 @@ final class WindowAggregateModelTest {
     timestampCount = List.of(3, 200, 1 << 20).get((int) (seed % 3));
     doubleProbability = seed % 2 == 0 ? 0 : 0.3;
     unusualProbability = seed % 4 < 2 ? 0 : 0.002;
+    hasOnlyZeros = seed % 8 == 4;
     int keyCount = random.nextInt(4_000, 15_000);
     putEdges(0, keyCount);
     declareProperties("amount", "fee");
@@ -158,20 +162,24 @@ final class WindowAggregateModelTest {
     }
     Slice encoded = Slice.of(properties.build().toByteArray());
     long edgeVersion = ++version;
+    Slice neighbor = getNeighbor(key);
+    Slice edgeKey = Slice.of("k" + key);
+    boolean isInsertion = !storedKeys.get(key) && random.nextInt(100) > 0;
+    storedKeys.set(key);
     changeBoth(
-        graph ->
+        graph -> {
+          if (isInsertion) {
+            graph.insertEdge(
+                HUB, EdgeDirection.IN, LABEL, neighbor, edgeKey, timestampMs, edgeVersion, encoded);
+          } else {
             graph.putEdge(
-                HUB,
-                EdgeDirection.IN,
-                LABEL,
-                getNeighbor(key),
-                Slice.of("k" + key),
-                timestampMs,
-                edgeVersion,
-                encoded));
+                HUB, EdgeDirection.IN, LABEL, neighbor, edgeKey, timestampMs, edgeVersion, encoded);
+          }
+        });
   }
 
   private void deleteEdges(int firstKey, int endKey) {
+    storedKeys.clear(firstKey, endKey);
     changeBoth(
         graph -> {
           for (int key = firstKey; key < endKey; key++) {
@@ -193,6 +201,9 @@ final class WindowAggregateModelTest {
         case 1, 2 -> value.setIntegerValue(random.nextLong());
         default -> value.setDoubleValue(UNUSUAL_DOUBLES[random.nextInt(UNUSUAL_DOUBLES.length)]);
       };
+    }
+    if (hasOnlyZeros) {
+      return value.setDoubleValue(random.nextBoolean() ? 0.0 : -0.0);
     }
     return random.nextDouble() < doubleProbability
         ? value.setDoubleValue(random.nextDouble(0, 1e6))

@@ -8,7 +8,10 @@ import io.raftgraph.client.Elements;
 import io.raftgraph.client.Mutations;
 import io.raftgraph.protocol.v1.AggregateRequest;
 import io.raftgraph.protocol.v1.Direction;
+import io.raftgraph.protocol.v1.EdgeTtl;
+import io.raftgraph.protocol.v1.Mutation;
 import io.raftgraph.protocol.v1.Schema;
+import io.raftgraph.protocol.v1.Share;
 import io.raftgraph.protocol.v1.Step;
 import io.raftgraph.protocol.v1.TraverseRequest;
 import io.raftgraph.protocol.v1.TraverseResponse;
@@ -16,8 +19,11 @@ import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.testing.simulation.BlockingCluster;
 import io.raftgraph.testing.simulation.IndexedCluster;
 import java.time.Duration;
+import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -36,15 +42,7 @@ final class WindowAggregateTest {
     for (int first = 0; first < EDGE_COUNT; first += 500) {
       cluster.write(
           IntStream.range(first, first + 500)
-              .mapToObj(
-                  number ->
-                      Mutations.putEdge(
-                          HUB,
-                          "transfer",
-                          Elements.createVertexId("account", "payee" + number % 7),
-                          "t" + number,
-                          number,
-                          Map.of("amount", number)))
+              .mapToObj(number -> createTransfer(number, number))
               .toList());
     }
   }
@@ -99,6 +97,51 @@ final class WindowAggregateTest {
   }
 
   @Test
+  void erasureAndExpiryLeaveTheAggregatesOfTheRemainingEdges() {
+    indexed.applySchema(declareAggregates(Schema.getDefaultInstance()));
+    VertexId payee = Elements.createVertexId("account", "payee1");
+    cluster.write(List.of(Mutations.withErasure(Mutations.deleteVertex(payee))));
+    long recentMs = cluster.getTrueTimeMs();
+    for (int first = 3000; first < EDGE_COUNT; first += 500) {
+      cluster.write(
+          IntStream.range(first, first + 500)
+              .filter(number -> number % 7 != 1)
+              .mapToObj(number -> createTransfer(number, recentMs + number))
+              .toList());
+    }
+    EdgeTtl.Builder ttl = EdgeTtl.newBuilder().setLabel("transfer").setTtlMs(86_400_000);
+    var _ = cluster.call(ttl.setConfirmDeletes(true).build(), EdgeTtl.parser());
+    cluster.runFor(Duration.ofSeconds(30));
+
+    LongSummaryStatistics expected =
+        LongStream.range(3000, EDGE_COUNT).filter(number -> number % 7 != 1).summaryStatistics();
+    TraverseResponse response = aggregateFrom(1, 0);
+    assertThat(response.getEdgesExamined()).isZero();
+    assertThat(response.getAggregates().getCountEdges()).isEqualTo(expected.getCount());
+    assertThat(response.getAggregates().getSum(0).getIntegerValue()).isEqualTo(expected.getSum());
+    assertThat(response.getAggregates().getMin(0).getIntegerValue()).isEqualTo(expected.getMin());
+    assertThat(response.getAggregates().getMax(0).getIntegerValue()).isEqualTo(expected.getMax());
+  }
+
+  @Test
+  void shareOfALongWindowUsesItsSummaries() {
+    Step.Builder transfers = Step.newBuilder().setDirection(Direction.OUT).addLabels("transfer");
+    Share share =
+        Share.newBuilder().setProperty("amount").setFraction(0.000399).setOf(transfers).build();
+    TraverseRequest request =
+        TraverseRequest.newBuilder()
+            .addStart(HUB)
+            .addSteps(transfers.setFromMs(EDGE_COUNT - 100).setMinShare(share))
+            .setResult(TraverseRequest.Result.EDGES)
+            .build();
+    TraverseResponse scanned = cluster.traverse(request);
+    indexed.applySchema(declareAggregates(Schema.getDefaultInstance()));
+    TraverseResponse summarized = cluster.traverse(request);
+    assertThat(summarized.getEdgesList()).hasSize(13).isEqualTo(scanned.getEdgesList());
+    assertThat(summarized.getEdgesExamined()).isEqualTo(scanned.getEdgesExamined() - EDGE_COUNT);
+  }
+
+  @Test
   void declarationOfAStringIsRefused() {
     Schema.Builder schema = declareAggregates(Schema.getDefaultInstance()).toBuilder();
     schema.putEdges(
@@ -112,6 +155,12 @@ final class WindowAggregateTest {
     Schema.Builder declaring = schema.toBuilder();
     declaring.putEdgesBuilderIfAbsent("transfer").addWindowAggregates("amount");
     return declaring.build();
+  }
+
+  private static Mutation createTransfer(int number, long timestampMs) {
+    VertexId payee = Elements.createVertexId("account", "payee" + number % 7);
+    return Mutations.putEdge(
+        HUB, "transfer", payee, "t" + number, timestampMs, Map.of("amount", number));
   }
 
   private long getCoveredEdgeCount(int nodeId) {
