@@ -1,0 +1,175 @@
+# Design journal
+
+Each entry records one design decision: the problem, the options with their numbers, and what failed. It describes the system of its time;
+[the architecture](../docs/concepts/architecture.md) describes today's. [`bugs/`](bugs/) has one file per bug, and [`reports/`](reports/) the reports of benchmark runs.
+
+Every figure below is from its entry, which has the machine, the load and the noise. Do not compare figures of different entries.
+
+## Consensus, membership and recovery
+
+| Entry | Question | Choice | Gain |
+|---|---|---|---|
+| [consensus](consensus.md) | How to avoid a split vote after a closed connection? | A tie-break inside the pre-vote | 40 of 40 scripted failovers end in the next term; not timed |
+| [control-plane](control-plane.md) | Where do membership, credentials and groups live? | In one more shard; a move is a field of the cluster map | Not measured |
+| [cluster-time](cluster-time.md) | How do expiry and retries survive wrong clocks? | Monotonic time that steps late, and a retry time that never goes back | Not measured |
+| [witness](witness.md) | How is a stale witness detected? | It has a generation, and peers refuse a lower one | Not measured |
+| [clean-stop](clean-stop.md) | May a cleanly rebooted node vote while another is dead? | No. The rule was built, lost saved writes, and was **reverted** | None |
+| [fence-and-rebuild](fence-and-rebuild.md) | How to recover from a lost majority? | Fence the old history, and rebuild each lost shard before it has a leader | Removes both races of the override; the command takes 21 to 39 s for 6M edges |
+| [override](override.md) | How does a forced leader keep two histories apart? | Four rules on epochs. **Replaced** by [fence-and-rebuild](fence-and-rebuild.md) | Not measured |
+| [bookmarks-after-override](bookmarks-after-override.md) | What does a bookmark mean after `force-leader`? | The epoch forms its high bits. Its override was **replaced** by [fence-and-rebuild](fence-and-rebuild.md) | Not measured |
+| [rolling-upgrades](rolling-upgrades.md) | How do two releases share a cluster? | A feature level in the map, which each group logs; pinned formats | None of 50,774 operations failed through ten restarts |
+
+## Failover and slow nodes
+
+| Entry | Question | Choice | Gain |
+|---|---|---|---|
+| [failover](failover.md) | Why did a kill stall writes for seconds? | Bound loops, no compiler traps, and a low priority for the compiler and collector | Outage from 2,474 to 159 ms, in single runs |
+| [crash-detection](crash-detection.md) | How do peers notice a crash without a timeout? | A helper process shares the address space, so the sockets close at once | Slowest write from 200-205 to 82-93 ms; the goal of 50 ms is missed |
+| [silent-failure-and-tls](silent-failure-and-tls.md) | What do a silent failure and TLS cost? | BoringSSL in the server | Its gain is not measured. The outage is 170 to 187 ms at 1,000 payments/s |
+| [peer-health](peer-health.md) | How does leadership leave a slow node? | Probes compare each node with the median peer | Timely checks from 68.9% to 84.4% on 30 machines, one run each |
+| [hedged-reads](hedged-reads.md) | When is a slow read repeated? | After 1.5 times the median, for at most one read in 20 | In a model, late checks from 0.9-1.6% to 0.003-0.6%; not measured alone in the database |
+| [placement](placement.md) | Would copysets or one leader rack help? | No: replicas stay scattered, and leaders spread | None. Copysets could save 6 ms per write, and one rack a tenth of the CPU |
+
+## Writes
+
+| Entry | Question | Choice | Gain |
+|---|---|---|---|
+| [write-path](write-path.md) | How are a write's log record, pending state and outcome stored? | Rings and partitioned tables over the entries' own bytes | 14 to 15 µs per payment without Raft, disk and network; tuning gained 2 to 3 µs |
+| [mirrors](mirrors.md) | How does an edge reach its target's shard? | Pipelined batches from a replicated outbox, in a second commit | Not measured. Overlapping the commits gave a median of 23 instead of 32 ms, and is unsafe |
+| [request-id-reuse](request-id-reuse.md) | How is a reused request id detected across shards? | A claim in a home shard. Its claim in memory was **replaced** by [cheaper-writes](cheaper-writes.md) | Simulated median from 13.6 to 11.0 ms, against a committed claim |
+| [cheaper-writes](cheaper-writes.md) | Can a `production` write cost 100 µs? | Votes on claims, and one pacing interval | From 318 to 287 µs on six nodes; the goal is missed |
+| [entry-interval](entry-interval.md) | Do fewer, larger entries pay? | A leader keeps its entry open for up to 3 ms. **Off by default** since [leader-claims](leader-claims.md) | 4 to 9% of the CPU; 1.7% in a later run, for 2.6 ms per write |
+| [write-latency](write-latency.md) | What delays a write near saturation? | A connection per loop, output before reads, and a higher priority for the WAL thread | Write p99 from 41 to 23 ms, by the first two |
+| [entry-compression](entry-compression.md) | How does an import write fewer bytes? | The leader compresses bulk entries with zstd. Extended by [packed-entries](packed-entries.md) | From 16.1 to 5.0 GB on disk; no CPU |
+| [packed-entries](packed-entries.md) | Can entries be smaller and cheaper to apply? | The store's layout, with a dictionary per entry | From 930 to 480 MB/s at 1.0M writes/s |
+| [schema](schema.md) | Where is a schema enforced, and how does it change online? | By each shard's leader, from its own log; a change first only watches | None in speed: it costs about 0.4 µs per write |
+
+## Storage
+
+| Entry | Question | Choice | Gain |
+|---|---|---|---|
+| [wal](wal.md) | One WAL, or an fsync per shard? | One shared WAL, with a padded frame per group commit | Median write of 10-11 instead of 53-73 ms at 9,000 payments/s |
+| [wal-purge](wal-purge.md) | How does erased data leave reused WAL files? | All files are replaced once per interval | Not measured |
+| [graph-store](graph-store.md) | How does a replica store its edges? | A mapped snapshot, and a delta of 2 KiB blocks | 123.5 B per edge; prefetching and a B+ tree cut mutations by about 17% |
+| [store-cpu](store-cpu.md) | How do list reads and applies get cheaper? | A location cache, runs of edges and pooled memory | Reads from 2.35 to 1.50 times a reference, and applies from 0.89 to 0.62 |
+| [replica-memory](replica-memory.md) | Can a running replica stay under 128 B per edge? | Bit-packed keys and a smaller delta | From 127.8-155.8 to 94.8-107.5 B per edge with the workload's keys |
+| [snapshot-checksums](snapshot-checksums.md) | How is a flipped bit kept out of an answer? | Each read verifies a running CRC32C per 128 B | None in speed: it costs about 4 B per edge, which packed indexes recover |
+| [checkpoint-latency](checkpoint-latency.md) | Why do checkpoints delay writes? | Reuse superseded files, and pace syncs of 512 KiB | Write p99 from 64 to 27 ms on a model of a slow disk |
+| [io-errors](io-errors.md) | How does a node survive a fault in a mapping, or a lack of descriptors? | A native call inside the `try`; the file layer waits | 200 of 200 faults caught, instead of 0 |
+| [disk-space](disk-space.md) | How much log does automatic retention keep? | It shrinks by at most two bytes per byte written | Not measured |
+
+## Repair and restart
+
+| Entry | Question | Choice | Gain |
+|---|---|---|---|
+| [repair](repair.md) | What does a returning replica copy, and from whom? | Ranges of entries or a snapshot, from all peers. Its backlog was **replaced** in [full-service](full-service.md) | 1.9 to 3.4 times as fast as replay until current, with 11 to 13% of the bytes from leaders |
+| [full-service](full-service.md) | How soon does a returning node serve fully? | Apply copied ranges at once; no ready-to-read delta | One replica from 7.9 to 5.7-6.7 s, and 1.3 times as fast as replay; the targets are missed |
+| [restart](restart.md) | Where do a restart's seconds go? | A small initial heap, and a class archive | Ready after 5.2 instead of 6.8 s, by the archive |
+| [warm-start](warm-start.md) | When may a restarted node lead? | When it is measured as warm; a second mapping touches the heap | Full share after 14 to 17 s instead of 44 to 50 |
+
+## Consistent reads
+
+| Entry | Question | Choice | Gain |
+|---|---|---|---|
+| [leader-confirmation](leader-confirmation.md) | ReadIndex, or confirmation by the coordinator? | The coordinator. **Replaced** by [barrier-reads](barrier-reads.md) | Median check from 63 to 26 ms on six machines |
+| [shared-reads](shared-reads.md) | Must a read run on its shard's loop? | No: a read-write lock per shard, and one call per node | From 37.8 to 21.9 messages per payment, with other changes |
+| [barrier-reads](barrier-reads.md) | Can any replica answer a leader read? | Yes, behind a quorum barrier. **Replaced** as the default by [leader-claims](leader-claims.md) | None: equal CPU, and 2.6 ms more for the median check |
+| [leader-claims](leader-claims.md) | Can a leader answer before its barrier? | Yes; the coordinator confirms its claim meanwhile | Timely checks from 33-58% to 72-79% on 30 machines, for 7% more CPU |
+
+## Queries
+
+| Entry | Question | Choice | Gain |
+|---|---|---|---|
+| [query-semantics](query-semantics.md) | How do long scans, runaway reads and path searches behave? | Isolated slices, shared budgets, and a search from both ends | A runaway raises the median of small reads by 11-14% instead of 33-68% |
+| [traversal-operators](traversal-operators.md) | Which operators do risk checks need? | Hop ranges over states, JSON paths, and aggregates of neighbors' edges | Not measured |
+| [paging](paging.md) | What if an edge moves between two pages? | The page says so, from a ring buffer of recent moves | Not measured |
+| [large-read-admission](large-read-admission.md) | Why did all large reads fail together? | Each needs a permit before its large work | From 0 to 178-278 successes per second at a concurrency of 1,200 |
+| [query-read-path](query-read-path.md) | What does a check's read path cost? | Prefetch lists together, and allocate instead of pooling | From 184 to 152 µs per check, by the second; the goal of 50 is missed |
+| [list-head-cache](list-head-cache.md) | Should the newest neighbors of a list be cached? | Yes, in lock-free ring buffers | 8% of the loops' CPU |
+| [compiled-filters](compiled-filters.md) | How do filters get cheaper? | A flat program that runs on the stored bytes | A filter adds 10 to 17% to a check's reads, instead of 41 to 46% |
+| [vertex-filters](vertex-filters.md) | Why do vertex filters cost so much? | Cache rows, claim once per shard, and learn the number of candidates | 14 to 20% of a `production` check, by the first two |
+| [batch-executor](batch-executor.md) | Should one executor run a cycle's traversals together? | No; plans are cached with their windows as parameters | None: it would save at most 7 of 147 µs |
+| [cypher-front-end](cypher-front-end.md) | How does Cypher run, and batch its subqueries? | Blocking code for virtual threads; rows carry their outer row's index | Two hops take 2 calls instead of 11 |
+
+## The traversal index
+
+| Entry | Question | Choice | Gain |
+|---|---|---|---|
+| [traversal-index](traversal-index.md) | How does one node's copy of all shards answer leader reads? | Quorum rounds, in which two followers cover the vertices that no pending entry changes | Simulated p99 from 65.4 to 6.0 ms during a pause of 80 ms |
+| [index-store](index-store.md) | How is the index stored? | Copy-on-write parts with packed keys | 10.77 GB for 336M halves; the targets for reads and changes are missed |
+| [compact-checks](compact-checks.md) | How does a check take fewer packets and bytes? | One `MultiRead` to an index node, with a compact response | From 6,379 to 2,957 bytes; no gain in CPU |
+
+## Change streams and consumer groups
+
+| Entry | Question | Choice | Gain |
+|---|---|---|---|
+| [stream-design](stream-design.md) | Push or pull, and what is a position? | Pull, sequence tokens, and snapshots frozen at a logged pin | Not measured here; see [stream-pacing](stream-pacing.md) |
+| [stream-pacing](stream-pacing.md) | How are batches and reconnect storms paced? | An adaptive linger, and one call per node | Delivery p99 at full fan-out from 232-3,981 to 98-100 ms, with other changes |
+| [delivery-stall](delivery-stall.md) | How does a consumer leave a silent or lagging node? | Each response states when the next is due, and names healthy replicas | Longest stall from 3,549 to 407-456 ms |
+| [consumer-liveness](consumer-liveness.md) | Why did consumers skip changes or stop? | Resolve `latest` at creation, and replace dead connections. Its detection of blocked handlers was **replaced** by [group-positions](group-positions.md) | Not measured |
+| [group-positions](group-positions.md) | What may move a group's position? | Only one filter, one owner and one run | Not measured |
+| [snapshot-pins](snapshot-pins.md) | How long does a stream's snapshot last? | Until its release or 6 hours, as a file on every replica | Not measured |
+| [stream-command-output](stream-command-output.md) | What acknowledges a line of `raftgraph stream`? | `--exec`; a pipe is refused | Not measured |
+
+## Import, deletion and backup
+
+| Entry | Question | Choice | Gain |
+|---|---|---|---|
+| [import](import.md) | Can an import reach 1M edges/s? | Two parallel passes, and pipelined requests per shard | From 613,000-818,000 to 1,016,000-1,061,000 edges/s in the last round |
+| [import-identity](import-identity.md) | How does an import recognize earlier rows? | Keys from a hash and a count of equal rows. Its matching of stored rows was **replaced** by [import-batches](import-batches.md) | Not measured |
+| [import-batches](import-batches.md) | Are two equal rows one edge? | The user names each batch | A first import from 35.3-40.6 to 14.5-18.2 s |
+| [lifecycle-and-backup](lifecycle-and-backup.md) | How do deletion, expiry and backup run online? | Steps without a logged cursor, expiry paced per loop, and logical backups | Read p99 during expiry from 203-254 to 6-12 ms, at a sixth of the rate |
+| [erasure-in-an-outage](erasure-in-an-outage.md) | May an erasure proceed while a shard is silent? | No: it starts only when every shard has answered | Not measured |
+
+## Threads, network and overload
+
+| Entry | Question | Choice | Gain |
+|---|---|---|---|
+| [engine-runtime](engine-runtime.md) | How many threads and hand-offs does a message need? | One loop per core, and batches of bytes between all shards | Not measured |
+| [server-io](server-io.md) | How do requests enter a node? | Netty runs on the engine's loops | Not compared. The entrance costs 7.4 µs per request, against a budget of 2 |
+| [batching](batching.md) | Why were writes slow on loops that were 60% busy? | Bind each loop to a CPU, and lower the other threads' priority | Median write from 33-66 to 7-21 ms, by the binding |
+| [timed-batching](timed-batching.md) | Immediate or paced cycles? | Paced on a busy node. Its intervals were **replaced** in [cheaper-writes](cheaper-writes.md) | Check p99 a third lower, for up to 5 ms per write |
+| [spare-time](spare-time.md) | Which work can wait for a short cycle? | Stream batches, and followers' applies until [barrier-reads](barrier-reads.md) **replaced** that part | Late checks per window from 93-226 to 37-76 ms' worth |
+| [idle-cpu](idle-cpu.md) | Why does an idle node use CPU? | Quiescent groups, and aligned timers | From 5.9-6.3% to 1.2-1.5% of a core |
+| [fleet](fleet.md) | What limits 30 machines? | Packets and wake-ups, so loops share timed batches. **Replaced** by [loop-threads](loop-threads.md) | Check p99 from 2,441 to 81 ms on six nodes at 15,000 payments/s |
+| [loop-threads](loop-threads.md) | Should threads and frames follow the load? | Loops share threads, and one sender serves each peer. **Replaced** by [fleet-latency](fleet-latency.md) | About a tenth less CPU, and no more timely checks |
+| [fleet-latency](fleet-latency.md) | Where does a check's time go on 30 machines? | Answer a call on its receiving loop, in the same cycle; pace frames | Late checks from 15-18% to 0.9-1.4% |
+| [overload](overload.md) | How does a cluster survive retries and a cold start? | Paced retries. Its admission was **replaced** by [admission](admission.md) | Recovery from a power loss from 40-44 to 31-32 s |
+| [admission](admission.md) | What decides whether a request starts? | One window per node, which shrinks when loop delay and latency are both high | 4,900 timely checks per second at 15,000 offered, against 2,750 with a window per loop |
+| [background-scheduler](background-scheduler.md) | How does background work share a node? | One queue class, with a rate per use and priorities | Not measured |
+| [connection-limits](connection-limits.md) | What bounds connections without a token? | Caps from the descriptor limit and the heap, and a memory estimate for each | Not measured |
+
+## Clients
+
+| Entry | Question | Choice | Gain |
+|---|---|---|---|
+| [client-and-generator](client-and-generator.md) | Can the public client drive the benchmark? | One event loop per client, and an encoded API | Not compared. A request costs 1.0 to 1.2 µs; the goal with 60 clients is missed |
+| [client-interfaces](client-interfaces.md) | Why do unary gRPC and HTTP cost more? | Convert JSON directly to and from bytes, and pace responses | HTTP from 2.50-2.57 to 1.67-2.40 times the Java client's server CPU |
+| [small-clients](small-clients.md) | Should a node hold results to save packets? | No; the prototype was **removed** | None: 14 to 27% fewer packets, but less CPU in only three of six pairs |
+| [python-client](python-client.md) | What shape has the Python client? | Dicts, converted by descriptors, on one asyncio implementation | Not compared with another design. It reaches 15,900 to 19,400 gets/s |
+
+## Benchmarks and profiles
+
+| Entry | Question | Choice | Gain |
+|---|---|---|---|
+| [answer-checker](answer-checker.md) | How is every answer of a run checked? | Keep a hash, and take the commit order from the stream | From 1,154 to 79 µs per check after an overloaded run |
+| [production-benchmark](production-benchmark.md) | How are vertex filters checked, and network faults injected? | A bipartite matching; a handler inside the node | Not measured |
+| [request-stages](request-stages.md) | Where does a request wait? | Sums of stages by latency class, for one request in 31 | Not measured |
+| [baseline](baseline.md) | What did the first complete build achieve? | Commit `508e577` is the baseline, and has no rated load | `9e916ee` served 1.3 times its steady load, best against best |
+| [roofline](roofline.md) | How far is 100,000 payments/s? | Keep only the attempts with a measured gain | A payment costs about 185 µs, against a target of 128 and a floor of 82 |
+| [time-breakdown](time-breakdown.md) | Where does the time go with 600M edges? | Into communication, so one node should answer a check | Not measured. Before the index, a payment cost 1,650 µs |
+| [operations](operations.md) | Is any operation slow through any interface? | No change; the command line's start is the largest gap | None |
+| [peers](peers.md) | How does it compare with PostgreSQL, SOFAJRaft and etcd? | Search each system's highest rate on one machine | On six cores: 2.4 times PostgreSQL (0.7 with `production`), and 1.4 times SOFAJRaft; both targets are missed |
+
+## Tests and reviews
+
+| Entry | Question | Choice | Gain |
+|---|---|---|---|
+| [simulator](simulator.md) | How is a history with unknown outcomes checked? | Against the log's order, without a search | About 0.27 s per seed; it found all nine planted bugs |
+| [simulator-blind-spots](simulator-blind-spots.md) | Why did 1,000 seeds miss over 100 bugs? | Check expiry and lost history strictly, and add groups and membership | Six bugs found |
+| [independent-check](independent-check.md) | Do the promises hold when tested from outside? | Separate recorders and checkers | 24 findings fixed |
+| [release-audit](release-audit.md) | Does the release work for an unprivileged user? | Scripts written from the documentation | Six defects fixed |
+| [promise-conflicts](promise-conflicts.md) | Which promises were too weak, or contradictory? | Fix the system, or record why it cannot change | Not measured |
+| [test-changes-review](test-changes-review.md) | Did changed tests become weaker? | Independent reviews, which restored the weaker ones | Not measured |
+| [bugs-consensus](bugs-consensus.md) | What did the simulator and the soak run find? | A table of early bugs with their fixes | Not measured |
+| [bugs-storage](bugs-storage.md) | What did fault tests find in storage and repair? | A table of early bugs with their fixes | Not measured |
