@@ -24,6 +24,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -84,16 +85,30 @@ final class WindowAggregateTest {
   void indexNodeLeavesOnlyLongWindowsToTheShard() {
     indexed.applySchema(declareAggregates(IndexSchemas.PARTIAL));
     indexed.awaitReady();
-    TraverseResponse longWindow = aggregateFrom(INDEX_NODE, EDGE_COUNT - 1025);
-    assertThat(longWindow.getAggregates().getCountEdges()).isEqualTo(1025);
-    assertThat(longWindow.getEdgesExamined()).isZero();
-    assertThat(indexed.getQueryCount("fallbacks", "reason", "window_aggregate")).isEqualTo(1);
-
     TraverseResponse shortWindow = aggregateFrom(INDEX_NODE, EDGE_COUNT - 1024);
     assertThat(shortWindow.getAnsweredByIndex()).isTrue();
     assertThat(shortWindow.getAggregates().getCountEdges()).isEqualTo(1024);
     assertThat(aggregateFrom(1, EDGE_COUNT - 1024).getEdgesExamined())
         .isEqualTo(shortWindow.getEdgesExamined());
+
+    TraverseResponse longWindow = aggregateFrom(INDEX_NODE, EDGE_COUNT - 1025);
+    assertThat(longWindow.getAggregates().getCountEdges()).isEqualTo(1025);
+    assertThat(longWindow.getEdgesExamined()).isZero();
+    assertThat(indexed.getQueryCount("fallbacks", "reason", "window_aggregate")).isEqualTo(1);
+  }
+
+  @Test
+  void readsOfAKnownHubSkipTheIndexForALimitedTime() {
+    indexed.applySchema(declareAggregates(IndexSchemas.PARTIAL));
+    indexed.awaitReady();
+    for (int count = 0; count < 20; count++) {
+      assertThat(aggregateFrom(INDEX_NODE, 1).getEdgesExamined()).isZero();
+    }
+    List<Boolean> areFromIndex =
+        Stream.generate(() -> aggregateFrom(INDEX_NODE, EDGE_COUNT - 10).getAnsweredByIndex())
+            .limit(1200)
+            .toList();
+    assertThat(areFromIndex).startsWith(false).endsWith(true);
   }
 
   @Test

@@ -91,6 +91,7 @@ final class IndexReadRunner {
   private final IndexReads indexReads;
   private final IndexReadCounters counters;
   private final Supplier<CompiledSchema> schema;
+  private final HubHints hubHints = new HubHints();
   private final long maxCost;
 
   private @Nullable IndexSession session;
@@ -119,6 +120,11 @@ final class IndexReadRunner {
     } else {
       coverage.awaitRound(new Batch(coverage, reads));
     }
+  }
+
+  /** Returns whether a recent read like {@code read} needed a shard's window summaries. */
+  boolean isHubRead(PlannedRead read) {
+    return hubHints.tryUseHint(read);
   }
 
   void countFallback(FallbackReason reason) {
@@ -218,7 +224,12 @@ final class IndexReadRunner {
             waitEndNs,
             new Batch(coverage, List.of(read)));
       }
-      case FallbackException fallback -> fallBack(read, fallback.getReason());
+      case FallbackException fallback -> {
+        if (fallback.getReason() == FallbackReason.WINDOW_AGGREGATE) {
+          hubHints.addHint(read);
+        }
+        fallBack(read, fallback.getReason());
+      }
       case RaftGraphException _ -> fallBack(read, FallbackReason.ERROR);
       default -> {
         loop.getNode().getFailures().recordFailure("a read on the traversal index", exception);

@@ -16,6 +16,9 @@ public final class PreparedQuery {
   private @Nullable IndexPlan indexPlan;
   private @Nullable IndexPrefix indexPrefix;
 
+  /** Whether {@link HubHints} has seen a read with these plans. */
+  boolean hasHubHints;
+
   public PreparedQuery(QueryPlan shardPlan) {
     this.shardPlan = shardPlan;
   }

@@ -66,6 +66,8 @@ public final class ReadDispatcher {
       if (!forwarder.tryForward(read, typeNumber, request)) {
         runner.runOnShards(read);
       }
+    } else if (runner.isHubRead(read)) {
+      runner.fallBack(read, FallbackReason.WINDOW_AGGREGATE);
     } else if (read.query().findIndexPlan(index.getLayout()) != null
         || read.query().findIndexPrefix(index.getLayout()) != null) {
       startCoveredRead(read);
