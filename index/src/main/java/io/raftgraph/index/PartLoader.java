@@ -23,6 +23,7 @@ public final class PartLoader {
   private final PartWriter part;
   private final PartStorage storage;
   private final ListBuilder builder;
+  private boolean isAbandoned;
 
   // The open list. It has no label while there is none.
   private final WireWriter ownerBuffer = new WireWriter();
@@ -127,6 +128,12 @@ public final class PartLoader {
     }
   }
 
+  /** Ends the load of a part that is being dropped, in a time that no list's length affects. */
+  void abandon() {
+    isAbandoned = true;
+    finish();
+  }
+
   private void moveToOwner(Slice ownerId) {
     if (!ownerId.equals(owner)) {
       ownerId.writeTo(ownerBuffer.clear());
@@ -179,7 +186,12 @@ public final class PartLoader {
       if (editor.findSection(ownerVertex, sectionId) != 0) {
         throw new IllegalArgumentException("the edges of a list must be loaded consecutively");
       }
-      editor.putList(ownerVertex, sectionId);
+      if (isAbandoned) {
+        // The release finds the neighbors through the section, and needs no identities.
+        editor.putSection(ownerVertex, sectionId);
+      } else {
+        editor.putList(ownerVertex, sectionId);
+      }
     }
   }
 

@@ -158,7 +158,7 @@ public final class PartWriter implements AutoCloseable {
       return;
     }
     if (loader != null) {
-      loader.finish();
+      loader.abandon();
     }
     withdrawState();
     storage.records.startNextVersion();

@@ -190,6 +190,31 @@ final class PartMemoryTest {
   }
 
   @Test
+  void dropInsideALongListBuildsNoIdentitiesAndReleasesEverything() {
+    PartLoader loader = new PartLoader(part);
+    for (int number = 200_000; number > 0; number--) {
+      loader.addEdge(
+          Element.encodeId(HUB),
+          OUT,
+          Slice.of("whole"),
+          Element.encodeId(Element.createVertex("account", "neighbor-" + number)),
+          Slice.of(""),
+          number,
+          1,
+          Slice.of(""));
+    }
+    long loadedBytes = part.getMemoryBytes();
+
+    part.drop();
+
+    // The identities would take over 2 MiB, and the dropping event loop would compute them.
+    assertThat(part.getMemoryBytes() - loadedBytes).isLessThan(2 << 20);
+    IndexContent.completeMaintenance(part);
+    assertThat(part.isReleased()).isTrue();
+    assertThat(index.getVertexCount()).isZero();
+  }
+
+  @Test
   void droppedPartStaysReadableUntilItsReaderEnds() {
     Element edge = createEdge(HUB, 1, 1);
     applyChange(edge, true, false);
