@@ -122,6 +122,7 @@ public final class Engine implements AutoCloseable {
             node,
             replicas,
             scheduler,
+            clock.getUptime(),
             schemas::getIndexLayout,
             loop -> retentionByLoop.get(loop.getIndex()).getPolicies().getPolicy().getTimeMs(),
             diskSpace::measureSpareBytes);

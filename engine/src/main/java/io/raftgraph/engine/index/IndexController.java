@@ -1,6 +1,7 @@
 package io.raftgraph.engine.index;
 
 import io.micrometer.core.instrument.Gauge;
+import io.raftgraph.engine.clock.UptimeClock;
 import io.raftgraph.engine.index.feed.FeedCounters;
 import io.raftgraph.engine.index.feed.LiveIndex;
 import io.raftgraph.engine.runtime.EngineLoop;
@@ -38,6 +39,7 @@ final class IndexController {
   private static final long MEMORY_RETRY_DELAY_NS = TimeUnit.HOURS.toNanos(1);
 
   private final Node node;
+  private final UptimeClock uptime;
   private final EngineLoop loop;
   private final Consumer<@Nullable LiveIndex> onIndexReplaced;
   private final LongConsumer onProgress;
@@ -59,10 +61,12 @@ final class IndexController {
    */
   IndexController(
       Node node,
+      UptimeClock uptime,
       boolean isDeclared,
       Consumer<@Nullable LiveIndex> onIndexReplaced,
       LongConsumer onProgress) {
     this.node = node;
+    this.uptime = uptime;
     this.loop = node.getControlLoop();
     this.onIndexReplaced = onIndexReplaced;
     this.onProgress = onProgress;
@@ -131,7 +135,11 @@ final class IndexController {
       int shardCount = loop.getTopology().getShardCount();
       live =
           new LiveIndex(
-              node, new TraversalIndex(layout, shardCount, memoryLimitBytes), counters, onProgress);
+              node,
+              uptime,
+              new TraversalIndex(layout, shardCount, memoryLimitBytes),
+              counters,
+              onProgress);
       openIndexes.add(live);
       buildTimeNs = loop.getNowNs();
     }

@@ -2,6 +2,7 @@ package io.raftgraph.engine.index;
 
 import io.raftgraph.engine.background.BackgroundScheduler;
 import io.raftgraph.engine.background.BackgroundScheduler.Priority;
+import io.raftgraph.engine.clock.UptimeClock;
 import io.raftgraph.engine.index.feed.IndexCheckpointer;
 import io.raftgraph.engine.index.feed.LiveIndex;
 import io.raftgraph.engine.index.source.FeedSource;
@@ -59,6 +60,7 @@ public final class IndexService {
       Node node,
       NodeReplicas replicas,
       BackgroundScheduler scheduler,
+      UptimeClock uptime,
       Supplier<IndexLayout> declaredLayout,
       ToLongFunction<EngineLoop> retentionTimeMs,
       LongSupplier spareDiskBytes) {
@@ -93,7 +95,11 @@ public final class IndexService {
     controller =
         isIndexNode
             ? new IndexController(
-                node, !declaredLayout.get().isEmpty(), this::replaceIndex, this::notifyReads)
+                node,
+                uptime,
+                !declaredLayout.get().isEmpty(),
+                this::replaceIndex,
+                this::notifyReads)
             : null;
     IndexStates.install(controlLoop, this::getState);
     controlLoop.execute(this::tick);

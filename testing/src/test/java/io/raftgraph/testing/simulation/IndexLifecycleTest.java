@@ -132,6 +132,39 @@ class IndexLifecycleTest {
   }
 
   @Test
+  void restartsOfAnIsolatedNodeDoNotPostponeTheErasure() {
+    try (IndexedCluster indexed =
+        startWithCheckpoints(Map.of("log.retention.time", "60s", "wal.purge.interval", "5s"))) {
+      indexed.cluster.isolateNode(INDEX_NODE);
+      eraseVertex(indexed);
+
+      for (int count = 0; count < 2; count++) {
+        indexed.cluster.runFor(Duration.ofSeconds(25));
+        assertThat(listIndexFilesWithSecret(indexed)).isNotEmpty();
+        indexed.cluster.crashNode(INDEX_NODE, Duration.ofSeconds(1));
+      }
+      // Each restart may lose the last 10 s of uptime.
+      indexed.cluster.runFor(Duration.ofSeconds(35));
+
+      assertThat(indexed.listFiles()).isEmpty();
+    }
+  }
+
+  @Test
+  void restartUsesCheckpointsThatAreOlderThanTheRetentionTimeButCurrent() {
+    try (IndexedCluster indexed = startWithCheckpoints(SHORT_RETENTION)) {
+      indexed.cluster.runFor(Duration.ofMinutes(3));
+
+      indexed.cluster.crashNode(INDEX_NODE, Duration.ofSeconds(1));
+      indexed.awaitReady();
+      indexed.cluster.runFor(Duration.ofSeconds(15));
+
+      assertThat(indexed.readCount(VERTEX)).isOne();
+      assertThat(indexed.getCount("snapshot.copies")).isZero();
+    }
+  }
+
+  @Test
   void removedDeclarationFreesTheMemoryAndTheFiles() {
     try (IndexedCluster indexed = startWithCheckpoints(Map.of())) {
       indexed.applySchema(Schema.getDefaultInstance());

@@ -76,7 +76,8 @@ public final class IndexCheckpointer {
         attemptTimesNs[shard] = loop.getNowNs();
         index.getPart(shard).clearUnsavedBytes();
         index.retain();
-        runTask(() -> updateFile(index, file), index::release);
+        long updateUptimeMs = index.getSupplier(shard).getUpdateUptimeMs();
+        runTask(() -> updateFile(index, file, updateUptimeMs), index::release);
         return;
       }
     }
@@ -99,7 +100,8 @@ public final class IndexCheckpointer {
   }
 
   /** Blocks. */
-  private boolean updateFile(LiveIndex index, PartFile file) throws IOException {
+  private boolean updateFile(LiveIndex index, PartFile file, long updateUptimeMs)
+      throws IOException {
     if (file.isObsolete()) {
       file.delete();
       return true;
@@ -111,7 +113,7 @@ public final class IndexCheckpointer {
       return false;
     }
     try {
-      if (file.write(queue::runDiskTransfer, queue::throttleThread)) {
+      if (file.write(updateUptimeMs, queue::runDiskTransfer, queue::throttleThread)) {
         index.getCounters().checkpointWrites().increment();
       }
       return true;

@@ -1,5 +1,6 @@
 package io.raftgraph.engine.index.feed;
 
+import io.raftgraph.engine.clock.UptimeClock;
 import io.raftgraph.engine.index.coverage.PartCoverage;
 import io.raftgraph.engine.index.coverage.Rounds;
 import io.raftgraph.engine.index.message.FeedProbe;
@@ -51,7 +52,11 @@ public final class LiveIndex {
    * @param onProgress gets {@link #computeSettledRound}, on any loop, after coverage may have risen
    */
   public LiveIndex(
-      Node node, TraversalIndex index, FeedCounters counters, LongConsumer onProgress) {
+      Node node,
+      UptimeClock uptime,
+      TraversalIndex index,
+      FeedCounters counters,
+      LongConsumer onProgress) {
     this.platform = node.getPlatform();
     this.index = index;
     this.counters = counters;
@@ -64,7 +69,8 @@ public final class LiveIndex {
       ShardPart part = new ShardPart(shard, index, votersVersion::incrementAndGet);
       parts.add(part);
       files.add(new PartFile(platform.getFileSystem(), index, shard, historyId, this::isFed));
-      suppliers.add(new PartSupplier(node.getShardLoop(shard), this, part, files.getLast()));
+      suppliers.add(
+          new PartSupplier(node.getShardLoop(shard), uptime, this, part, files.getLast()));
     }
     node.getLoops().forEach(loop -> probers.add(new Prober(loop, this, rounds)));
   }

@@ -28,6 +28,9 @@ import org.slf4j.LoggerFactory;
  * an old or missing file costs time, but no right answer. Thread-safe.
  */
 final class PartFile {
+  /** {@code updateUptimeMs} is a {@link PartSupplier#getUpdateUptimeMs} of the stored part. */
+  record Metadata(PartPosition position, long updateUptimeMs) {}
+
   static final String DIRECTORY = "traversal-index";
   private static final Logger LOG = LoggerFactory.getLogger(PartFile.class);
   private static final int ROWS_PER_STEP = 4096;
@@ -73,8 +76,8 @@ final class PartFile {
     return isObsolete.get();
   }
 
-  /** Returns the position of the loaded part, or null if the file is unusable. Blocks. */
-  @Nullable PartPosition load(PartWriter writer, int minEpoch) {
+  /** Returns the metadata of the loaded part, or null if the file is unusable. Blocks. */
+  @Nullable Metadata load(PartWriter writer, int minEpoch) {
     if (!fileSystem.exists(path)) {
       return null;
     }
@@ -93,7 +96,7 @@ final class PartFile {
         return null;
       }
       appliedIndex = loader.getAppliedIndex();
-      return PartPosition.readFrom(metadata);
+      return new Metadata(PartPosition.readFrom(metadata), metadata.readVarint());
     } catch (CorruptFileException | UncheckedIOException e) {
       LOG.warn("Cannot load {}, so the shard's snapshot is copied: {}", path, e.getMessage());
       return null;
@@ -101,7 +104,8 @@ final class PartFile {
   }
 
   /** Replaces the file by the published part, and returns whether it did. Blocks. */
-  boolean write(ChecksummedFileWriter.SyncRunner syncRunner, LongConsumer throttleBytes)
+  boolean write(
+      long updateUptimeMs, ChecksummedFileWriter.SyncRunner syncRunner, LongConsumer throttleBytes)
       throws IOException {
     fileSystem.createDirectories(DIRECTORY);
     try (PartCheckpoint checkpoint = new PartCheckpoint(index, shard);
@@ -114,7 +118,7 @@ final class PartFile {
       PartCoverage state = (PartCoverage) requireNonNull(checkpoint.getAttachment());
       WireWriter metadata = new WireWriter().writeLong(historyId).writeVarint(state.getMinEpoch());
       state.getPosition().writeTo(metadata);
-      checkpoint.writeHeader(output, metadata.toByteArray());
+      checkpoint.writeHeader(output, metadata.writeVarint(updateUptimeMs).toByteArray());
       long chargedBytes = 0;
       while (!checkpoint.writeRows(output, ROWS_PER_STEP)) {
         if (!isFed.getAsBoolean()) {

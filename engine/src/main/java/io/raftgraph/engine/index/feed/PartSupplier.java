@@ -2,6 +2,7 @@ package io.raftgraph.engine.index.feed;
 
 import static java.util.Objects.requireNonNull;
 
+import io.raftgraph.engine.clock.UptimeClock;
 import io.raftgraph.engine.index.coverage.PartCoverage;
 import io.raftgraph.engine.index.message.LogRequest;
 import io.raftgraph.engine.index.message.PartPosition;
@@ -47,7 +48,14 @@ final class PartSupplier {
    */
   private static final long STALL_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(1500);
 
+  /**
+   * The least time that a new part gets to become current. The file of an unchanged shard is not
+   * rewritten, so its uptime may be older than any erasure timeout.
+   */
+  private static final long CATCH_UP_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
+
   private final EngineLoop loop;
+  private final UptimeClock uptime;
   private final LiveIndex live;
   private final ShardPart part;
   private final PartFile file;
@@ -57,6 +65,7 @@ final class PartSupplier {
   /** Whether the last attempt found no replica with anything newer. Any thread reads it. */
   private volatile boolean isSourceMissing;
 
+  private volatile long updateUptimeMs;
   private int minEpoch;
   private boolean hasReadFile;
   private boolean isTransferring;
@@ -68,8 +77,9 @@ final class PartSupplier {
   private long installTimeNs;
   private Runnable onTransferEnded = () -> {};
 
-  PartSupplier(EngineLoop loop, LiveIndex live, ShardPart part, PartFile file) {
+  PartSupplier(EngineLoop loop, UptimeClock uptime, LiveIndex live, ShardPart part, PartFile file) {
     this.loop = loop;
+    this.uptime = uptime;
     this.live = live;
     this.part = part;
     this.file = file;
@@ -82,6 +92,14 @@ final class PartSupplier {
 
   boolean isSourceMissing() {
     return isSourceMissing;
+  }
+
+  /**
+   * Returns the uptime at which the part was last current, or last got data from a replica. Unlike
+   * monotonic time, uptime continues after a restart. Thread-safe.
+   */
+  long getUpdateUptimeMs() {
+    return updateUptimeMs;
   }
 
   boolean needsBuild() {
@@ -106,10 +124,12 @@ final class PartSupplier {
       return;
     }
     long nowNs = loop.getNowNs();
-    if (nowNs - Math.max(state.getCoveredRound(), installTimeNs) > erasureTimeoutNs) {
-      discardPart("it has been out of date for the retention time");
-    } else if (nowNs - state.getCoveredRound() <= STALL_TIMEOUT_NS) {
+    if (state.getCoveredRound() > 0 && nowNs - state.getCoveredRound() <= STALL_TIMEOUT_NS) {
       isSourceMissing = false;
+      updateUptimeMs = uptime.getTimeMs();
+    } else if (TimeUnit.MILLISECONDS.toNanos(uptime.getAgeMs(updateUptimeMs)) > erasureTimeoutNs
+        && nowNs - installTimeNs > CATCH_UP_TIMEOUT_NS) {
+      discardPart("it has been out of date for the retention time");
     } else if (nowNs >= retryTimeNs && !isTransferring) {
       // Silent replicas fail the call only after the index would have stopped being ready.
       isSourceMissing |= nowNs - installTimeNs > STALL_TIMEOUT_NS;
@@ -152,10 +172,12 @@ final class PartSupplier {
         writer,
         Platform.Pool.BULK,
         () -> Optional.ofNullable(file.load(writer, fileEpoch)),
-        position -> {
-          if (position.isPresent()) {
+        metadata -> {
+          if (metadata.isPresent()) {
+            // The node may have lost its last uptime with a crash.
+            updateUptimeMs = Math.min(metadata.get().updateUptimeMs(), uptime.getTimeMs());
             live.getCounters().checkpointLoads().increment();
-            completeBuild(writer, position.get());
+            completeBuild(writer, metadata.get().position());
           } else {
             file.markObsolete();
             abortTransfer(writer);
@@ -183,6 +205,7 @@ final class PartSupplier {
                 page -> {
                   if (page.isLast()) {
                     live.getCounters().snapshotCopies().increment();
+                    updateUptimeMs = uptime.getTimeMs();
                     completeBuild(writer, page.position());
                   } else {
                     copySnapshotPage(writer, loader, page, sourceNode);
@@ -235,6 +258,7 @@ final class PartSupplier {
             abortTransfer(writer);
             return;
           }
+          updateUptimeMs = uptime.getTimeMs();
           part.addUnsavedBytes(result.appliedBytes());
           installWriter(writer, position);
           if (result.hasMore()) {

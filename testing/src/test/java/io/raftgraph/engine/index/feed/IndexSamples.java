@@ -91,6 +91,7 @@ public final class IndexSamples {
       var _ =
           new PartFile(files, index, 0, 213, () -> true)
               .write(
+                  214,
                   sync -> {
                     sync.run();
                     return false;
