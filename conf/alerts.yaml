@@ -17,7 +17,8 @@ groups:
         annotations: {summary: "At least half of the nodes are down or reach no majority"}
 
       - alert: WritesRefused
-        expr: raftgraph_disk_full > 0 or raftgraph_memory_limit_ratio >= 1
+        expr: raftgraph_replicas_refusing_puts > 0
+        for: 10s
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} is out of disk or graph memory"}
 
@@ -32,6 +33,12 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "Group {{ $labels.group }} is {{ $value }} s behind, and its lag is growing"}
+
+      - alert: ReplicasSuspended
+        expr: raftgraph_replicas_suspended > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} is short of disk or memory, and {{ $value }} shards run without it"}
 
       - alert: NodeDown
         expr: up{job="raftgraph"} == 0

@@ -16,7 +16,7 @@ completely; nodes now report to each other. The reserve of 1 GiB was less than o
 frees space; it now includes the largest replica. And expired log could wait 4 s per MiB of snapshot for that checkpoint.
 
 One full follower now refuses the puts of its shards, although the other two could go on. That was preferred to losing a
-replica silently. Stopping the node resumes writes within 3 s.
+replica silently. Stopping the node resumes writes within 3 s. [Suspension](suspension.md) has since automated that.
 
 `memory.limit` had the same gap and now travels in the same report. Disks that are too full to store a vote leave a shard
 without a leader; the coordinator then turns `NO_QUORUM` into `STORAGE_FULL`, if a majority is connected and the reports explain it.

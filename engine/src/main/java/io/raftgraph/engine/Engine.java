@@ -106,6 +106,7 @@ public final class Engine implements AutoCloseable {
     clock = ClusterClock.install(node, isNewCluster);
     controlPlane = new ControlPlane(node, replicas, clock, image, RetentionFloor::needsBackfill);
     DiskSpace diskSpace = new DiskSpace(node, replicas.getStorage());
+    MemoryLimit memoryLimit = new MemoryLimit(node);
     List<RetentionService> retentionByLoop =
         RetentionService.install(
             node,
@@ -113,6 +114,7 @@ public final class Engine implements AutoCloseable {
             controlPlane,
             clock,
             diskSpace,
+            memoryLimit,
             RepairService.install(node, replicas, scheduler, diskSpace));
     Function<EngineLoop, ClusterCapacity> getCapacity =
         loop -> retentionByLoop.get(loop.getIndex()).getCapacity();
@@ -127,7 +129,6 @@ public final class Engine implements AutoCloseable {
             loop -> retentionByLoop.get(loop.getIndex()).getPolicies().getPolicy().getTimeMs(),
             diskSpace::measureSpareBytes);
     Queries.install(node, replicas, indexService, schemas::getSchema);
-    MemoryLimit memoryLimit = new MemoryLimit(node);
     for (EngineLoop loop : node.getLoops()) {
       Replicas loopReplicas = replicas.get(loop);
       Mirrors mirrors = new Mirrors(loop, loopReplicas);

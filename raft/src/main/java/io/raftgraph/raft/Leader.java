@@ -51,6 +51,15 @@ final class Leader {
         && !transfer.isInProgress();
   }
 
+  /** Returns the last entry that {@code nodeId} is known to hold durably. */
+  long getDurableIndex(int nodeId) {
+    if (nodeId == state.nodeId) {
+      return state.log.durableIndex();
+    }
+    FollowerProgress member = followers.findMember(nodeId);
+    return member == null ? 0 : member.matchIndex;
+  }
+
   void updateQuiescence() {
     if (!isSettled()) {
       state.quiescence.recordActivity();

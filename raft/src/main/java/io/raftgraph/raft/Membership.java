@@ -115,7 +115,7 @@ final class Membership {
     return proposeConfiguration(new Configuration(index, voters, learners, exchangedVoters));
   }
 
-  private boolean isAvailable(int nodeId) {
+  boolean isAvailable(int nodeId) {
     FollowerProgress member = followers.findMember(nodeId);
     return nodeId == state.nodeId
         || (member != null && member.current && member.isReachable(state));

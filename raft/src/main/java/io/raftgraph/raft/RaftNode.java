@@ -1,6 +1,7 @@
 package io.raftgraph.raft;
 
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +55,7 @@ public final class RaftNode {
       state.sendMessage(envelope.senderId(), new Message.Hello());
     } else if (HistoryEpochs.getEpoch(envelope.term()) > HistoryEpochs.getEpoch(term())) {
       onLaterEpoch(envelope);
-    } else if (!state.isSuspended()) {
+    } else if (acceptsMessage(envelope.message())) {
       roles.receive(envelope);
       notifier.notifyHost();
     }
@@ -96,13 +97,56 @@ public final class RaftNode {
   public void setSuspended(boolean isSuspended) {
     boolean wasSuspended = state.isSuspended();
     state.setSuspended(isSuspended);
+    applySuspension(wasSuspended);
+  }
+
+  /**
+   * Like {@link #setSuspended} and independent of it, for a replica that is short of disk or
+   * memory. Such a replica still answers term queries, because a recovery needs every voter's
+   * reply.
+   */
+  public void setSuspendedForCapacity(boolean isSuspended) {
+    boolean wasSuspended = state.isSuspended();
+    state.setSuspendedForCapacity(isSuspended);
+    applySuspension(wasSuspended);
+  }
+
+  public boolean isSuspendedForCapacity() {
+    return state.isSuspendedForCapacity();
+  }
+
+  /**
+   * Returns whether this replica leads, and a quorum of the voters is accepted by {@code
+   * isEligible}, is current and reachable, and durably holds the log through {@code index}.
+   */
+  public boolean hasAvailableQuorum(IntPredicate isEligible, long index) {
+    Leader leader = getLeader();
+    return leader != null
+        && configuration()
+            .hasQuorum(
+                nodeId ->
+                    isEligible.test(nodeId)
+                        && leader.membership.isAvailable(nodeId)
+                        && leader.getDurableIndex(nodeId) >= index);
+  }
+
+  private boolean acceptsMessage(Message message) {
+    return message instanceof Message.TermQuery
+        ? !state.isSuspendedForRebuild()
+        : !state.isSuspended();
+  }
+
+  private void applySuspension(boolean wasSuspended) {
     if (notifier.isStopped() || state.isSuspended() == wasSuspended) {
       return;
     }
-    if (isSuspended) {
+    if (state.isSuspended()) {
       roles.clearRole();
       notifier.notifyHost();
     } else {
+      // The replica no longer knows which entries match the leader's, so the leader must probe
+      // again.
+      state.renewIncarnation();
       start();
     }
   }
@@ -298,6 +342,9 @@ public final class RaftNode {
   public Role role() {
     if (isLeader()) {
       return Role.LEADER;
+    }
+    if (isSuspendedForCapacity()) {
+      return Role.SUSPENDED;
     }
     if (!isCurrent()) {
       return Role.RECOVERING;

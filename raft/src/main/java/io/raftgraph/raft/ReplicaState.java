@@ -18,12 +18,13 @@ final class ReplicaState {
 
   private final Map<Integer, Long> peerIncarnations = new HashMap<>();
   private final long startTimeNs;
-  private final long incarnation;
+  private long incarnation;
   private HardState hardState;
   private long hardStatePosition;
   private long durablePosition;
 
   private boolean isSuspendedByHost;
+  private boolean isSuspendedForCapacity;
 
   private boolean flushRequested;
 
@@ -42,6 +43,11 @@ final class ReplicaState {
           new HardState(
               log.lastTerm(), Configuration.NO_NODE, hardState.recovering(), hardState.stage());
     }
+    renewIncarnation();
+  }
+
+  /** Makes the peers forget all that this replica has reported, as after a restart. */
+  void renewIncarnation() {
     incarnation = random.nextLong() | 1;
   }
 
@@ -63,7 +69,20 @@ final class ReplicaState {
 
   /** Returns whether the replica takes no part in its group. It keeps its log. */
   boolean isSuspended() {
+    return isSuspendedForCapacity || isSuspendedForRebuild();
+  }
+
+  /** Returns whether the replica is suspended, and must not even report its term. */
+  boolean isSuspendedForRebuild() {
     return isSuspendedByHost || isRebuilding();
+  }
+
+  boolean isSuspendedForCapacity() {
+    return isSuspendedForCapacity;
+  }
+
+  void setSuspendedForCapacity(boolean isSuspendedForCapacity) {
+    this.isSuspendedForCapacity = isSuspendedForCapacity;
   }
 
   boolean isRebuilding() {

@@ -6,5 +6,7 @@ public enum Role {
   FOLLOWER,
   CANDIDATE,
   LEARNER,
-  RECOVERING
+  RECOVERING,
+  /** See {@link RaftNode#setSuspendedForCapacity}. */
+  SUSPENDED
 }

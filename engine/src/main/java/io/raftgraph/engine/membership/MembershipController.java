@@ -2,6 +2,7 @@ package io.raftgraph.engine.membership;
 
 import io.raftgraph.engine.metadata.MetadataImage;
 import io.raftgraph.engine.metadata.VersionAnnouncer;
+import io.raftgraph.engine.retention.ClusterCapacity;
 import io.raftgraph.engine.runtime.Caller;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.PeerHealth;
@@ -37,9 +38,11 @@ final class MembershipController {
   private final EngineLoop loop;
   private final VersionAnnouncer announcer;
   private final DiskStallReports stallReports;
+  private final ClusterCapacity capacity;
   private final long deadTimeoutNs;
 
-  MembershipController(EngineLoop loop, VersionAnnouncer announcer) {
+  MembershipController(EngineLoop loop, VersionAnnouncer announcer, ClusterCapacity capacity) {
+    this.capacity = capacity;
     this.loop = loop;
     this.announcer = announcer;
     this.stallReports = new DiskStallReports(loop);
@@ -140,8 +143,13 @@ final class MembershipController {
       undoMovesToStalledDisks(map);
       new MovePlanner(
               map,
-              nodeId -> isResponsive(nodeId) && stallReports.getStallDurationNs(nodeId) == 0,
-              nodeId -> announcer.getSilenceNs(nodeId) > deadTimeoutNs)
+              nodeId ->
+                  isResponsive(nodeId)
+                      && stallReports.getStallDurationNs(nodeId) == 0
+                      && !capacity.hasShortage(nodeId),
+              nodeId ->
+                  Math.max(announcer.getSilenceNs(nodeId), capacity.getSuspensionDurationNs(nodeId))
+                      > deadTimeoutNs)
           .planMoves();
     }
   }

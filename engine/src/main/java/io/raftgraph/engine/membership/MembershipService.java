@@ -25,7 +25,7 @@ public final class MembershipService {
       Setting.ofDuration(
           "node.dead.timeout",
           "30m",
-          "The silence after which a node's replicas are rebuilt on other nodes.");
+          "The silence, or suspension, after which a node's replicas are rebuilt on other nodes.");
   public static final List<Setting<?>> SETTINGS = List.of(DEAD_NODE_TIMEOUT);
 
   private static final long CHANGE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
@@ -36,7 +36,7 @@ public final class MembershipService {
       EngineLoop loop, Replicas replicas, ControlPlane controlPlane, ClusterCapacity capacity) {
     MoveExecutor.install(loop, replicas);
     if (loop.getIndex() == loop.getNode().getControlLoop().getIndex()) {
-      new MembershipController(loop, controlPlane.getAnnouncer()).start(replicas);
+      new MembershipController(loop, controlPlane.getAnnouncer(), capacity).start(replicas);
     }
     loop.getEndpoints()
         .register(

@@ -83,6 +83,20 @@ final class Problems {
                                   && ReplicaStatuses.isActiveVoter(replica)),
           "the replica on node " + node.getId() + " lags behind its leader",
           "If this lasts, check the disk and the network of that node. Run `raftgraph admin safe-to-stop` before stopping a node.");
+      addShardProblem(
+          problems,
+          status,
+          Problem.Severity.WARNING,
+          shard ->
+              shard.getReplicasList().stream()
+                  .anyMatch(
+                      replica ->
+                          replica.getNode() == node.getId()
+                              && replica.getRole() == ReplicaStatus.Role.SUSPENDED),
+          "the replica on node "
+              + node.getId()
+              + " is suspended for lack of disk or memory, and counts as down",
+          "Free disk space on that node, or raise its `memory.limit`; the replica returns once its repair fits. After `node.dead.timeout` it is rebuilt on another node, if there is one.");
       if (!node.getReachable()) {
         problems.add(
             createProblem(

@@ -7,6 +7,7 @@ import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.shard.AppliedState;
 import io.raftgraph.engine.shard.PinnedCheckpoints;
 import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.engine.shard.RetainedFiles;
 import io.raftgraph.engine.shard.Waiter;
 import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.storage.ShardLog;
@@ -63,6 +64,10 @@ final class PinnedFileRestorer {
     AppliedState applied = replica.getAppliedState();
     SnapshotId latest = applied.getSnapshotId();
     SortedSet<Long> pinnedIndexes = applied.listSupersededPinIndexes();
+    RetainedFiles retained = replica.getRetainedFiles();
+    if (retained != null) {
+      pinnedIndexes.retainAll(retained.pinnedIndexes());
+    }
     if (pinnedIndexes.isEmpty() && cleanedSnapshotIndex == latest.index()) {
       return;
     }
@@ -98,6 +103,7 @@ final class PinnedFileRestorer {
   private void restoreNextFile(SortedSet<Long> missingIndexes) {
     if (missingIndexes.isEmpty()
         || replica.isClosed()
+        || replica.getRaft().isSuspendedForCapacity()
         || replica.getRaft().isRepairing()
         || loop.getNowNs() < retryAtNs) {
       isBusy = false;

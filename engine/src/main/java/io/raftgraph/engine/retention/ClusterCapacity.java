@@ -1,6 +1,7 @@
 package io.raftgraph.engine.retention;
 
 import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.PeerHealth;
 import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.engine.shard.ElectionSpaceCheck;
 import io.raftgraph.engine.wire.MessageType;
@@ -16,7 +17,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,22 +29,30 @@ public final class ClusterCapacity implements ElectionSpaceCheck {
   private static final long REPORT_LIFETIME_NS = 3 * REPORT_INTERVAL_NS;
   private static final long CHECK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  private record Report(
-      boolean isDiskFull, boolean isDiskExhausted, long spareBytesPerReplica, long expiryNs) {}
+  private record Report(DiskReport message, long expiryNs) {}
 
   private final EngineLoop loop;
   private final Topology topology;
   private final DiskSpace localDisk;
+  private final MemoryUsage localMemory;
+  private final Suspensions localSuspensions;
   private final List<ClusterCapacity> capacitiesByLoop;
   private final Map<Integer, Report> reportsByNode = new HashMap<>();
   private final BitSet fullPeers = new BitSet();
   private BitSet shardPeers = new BitSet();
-  private BooleanSupplier isMemoryFull = () -> false;
+
   private long hostReplicaCount;
   private long nextReportNs;
-  private boolean hasReportedFull;
+  private DiskReport lastReport = DiskReport.getDefaultInstance();
 
-  ClusterCapacity(EngineLoop loop, DiskSpace localDisk, List<ClusterCapacity> capacitiesByLoop) {
+  ClusterCapacity(
+      EngineLoop loop,
+      DiskSpace localDisk,
+      MemoryUsage localMemory,
+      Suspensions localSuspensions,
+      List<ClusterCapacity> capacitiesByLoop) {
+    this.localMemory = localMemory;
+    this.localSuspensions = localSuspensions;
     this.capacitiesByLoop = capacitiesByLoop;
     this.loop = loop;
     this.topology = loop.getTopology();
@@ -66,11 +74,6 @@ public final class ClusterCapacity implements ElectionSpaceCheck {
     }
   }
 
-  /** Sets the test of whether this node has reached {@code memory.limit}. */
-  public void setMemoryCheck(BooleanSupplier isMemoryFull) {
-    this.isMemoryFull = isMemoryFull;
-  }
-
   /** Returns false if {@link #findFullError} finds none for any shard. */
   public boolean hasFullNode() {
     return isLocalNodeFull() || !fullPeers.isEmpty();
@@ -78,17 +81,20 @@ public final class ClusterCapacity implements ElectionSpaceCheck {
 
   /**
    * Returns STORAGE_FULL if a voter of {@code shard} is below its disk reserve or above its memory
-   * limit.
+   * limit, and is neither suspended nor down.
    */
   public @Nullable ErrorDetail findFullError(int shard) {
     for (int nodeId : topology.getPlacement(shard).getNodesList()) {
+      if (!storesWrites(nodeId, shard)) {
+        continue;
+      }
       if (isDiskFull(nodeId)) {
         return Errors.createDetail(
             ErrorCode.STORAGE_FULL,
             "node %d, a replica of shard %d, has less free disk space than disk.reserve; free space or lower the retention, then retry"
                 .formatted(nodeId, shard));
       }
-      if (nodeId == loop.getNodeId() ? isMemoryFull.getAsBoolean() : fullPeers.get(nodeId)) {
+      if (nodeId == loop.getNodeId() ? localMemory.isExceeded() : fullPeers.get(nodeId)) {
         return Errors.createDetail(
             ErrorCode.STORAGE_FULL,
             "node %d, a replica of shard %d, has reached memory.limit; add memory or nodes, then retry"
@@ -125,32 +131,77 @@ public final class ClusterCapacity implements ElectionSpaceCheck {
 
   /** Returns whether {@code nodeId} has used up its disk reserve, so that its WAL may stall. */
   public boolean isDiskExhausted(int nodeId) {
-    Report report = findReport(nodeId);
+    DiskReport report = findReport(nodeId);
     return nodeId == loop.getNodeId()
         ? localDisk.isExhausted()
-        : report != null && report.isDiskExhausted();
+        : report != null && report.getDiskExhausted();
   }
 
-  private boolean isLocalNodeFull() {
-    return localDisk.isFull() || isMemoryFull.getAsBoolean();
+  /** Returns whether {@code nodeId} is full, or has a suspended replica. */
+  public boolean hasShortage(int nodeId) {
+    if (nodeId == loop.getNodeId()) {
+      return isLocalNodeFull() || !localSuspensions.listShards().isEmpty();
+    }
+    DiskReport report = findReport(nodeId);
+    return report != null && reportsShortage(report);
+  }
+
+  /** Returns the duration of the longest current suspension on {@code nodeId}, or 0. */
+  public long getSuspensionDurationNs(int nodeId) {
+    if (nodeId == loop.getNodeId()) {
+      return localSuspensions.getLongestDurationNs(loop.getNowNs());
+    }
+    DiskReport report = findReport(nodeId);
+    return report == null ? 0 : report.getSuspensionDurationNs();
+  }
+
+  /**
+   * Returns whether {@code nodeId} has twice its disk reserve, and a quarter of its memory, free.
+   */
+  boolean hasHeadroom(int nodeId) {
+    if (nodeId == loop.getNodeId()) {
+      return localDisk.hasHeadroom() && localMemory.hasHeadroom(0);
+    }
+    DiskReport report = findReport(nodeId);
+    return report != null && report.getHasHeadroom();
+  }
+
+  /** A node that can send but not receive still reports, but stores nothing and gets no consent. */
+  boolean storesWrites(int nodeId, int shard) {
+    return !isSuspended(nodeId, shard)
+        && loop.getNode().getPeerHealth().getState(nodeId) != PeerHealth.State.DOWN;
+  }
+
+  boolean isSuspended(int nodeId, int shard) {
+    if (nodeId == loop.getNodeId()) {
+      return localSuspensions.contains(shard);
+    }
+    DiskReport report = findReport(nodeId);
+    return report != null && report.getSuspendedShardsList().contains(shard);
+  }
+
+  boolean isLocalNodeFull() {
+    return localDisk.isFull() || localMemory.isExceeded();
   }
 
   private boolean isDiskFull(int nodeId) {
-    Report report = findReport(nodeId);
-    return nodeId == loop.getNodeId() ? localDisk.isFull() : report != null && report.isDiskFull();
+    DiskReport report = findReport(nodeId);
+    return nodeId == loop.getNodeId() ? localDisk.isFull() : report != null && report.getDiskFull();
   }
 
   /**
    * Returns the free space above the reserve per replica, for this node and each voter of {@code
-   * shard} that reports it.
+   * shard} that reports it. A suspended replica has none, so writes that it does not store lower no
+   * retention limit.
    */
   Map<Integer, Long> getSpareBytesByNode(int shard) {
     Map<Integer, Long> spareBytesByNode = new HashMap<>();
     spareBytesByNode.put(loop.getNodeId(), localDisk.getSpareBytes() / hostReplicaCount);
     for (int nodeId : topology.getPlacement(shard).getNodesList()) {
-      Report report = findReport(nodeId);
+      DiskReport report = findReport(nodeId);
       if (report != null) {
-        spareBytesByNode.put(nodeId, report.spareBytesPerReplica());
+        spareBytesByNode.put(
+            nodeId, isSuspended(nodeId, shard) ? 0 : report.getSpareBytesPerReplica());
       }
     }
     return spareBytesByNode;
@@ -161,23 +212,18 @@ public final class ClusterCapacity implements ElectionSpaceCheck {
     return getSpareBytesByNode(shard).values().stream().anyMatch(spareBytes -> spareBytes <= 0);
   }
 
-  private @Nullable Report findReport(int nodeId) {
+  private @Nullable DiskReport findReport(int nodeId) {
     Report report = reportsByNode.get(nodeId);
     if (report == null || report.expiryNs() <= loop.getNowNs()) {
       fullPeers.clear(nodeId);
       return null;
     }
-    return report;
+    return report.message();
   }
 
   private void onReport(int nodeId, DiskReport message) {
-    Report report =
-        new Report(
-            message.getDiskFull(),
-            message.getDiskExhausted(),
-            message.getSpareBytesPerReplica(),
-            loop.getNowNs() + REPORT_LIFETIME_NS);
-    boolean isFull = report.isDiskFull() || message.getMemoryFull();
+    Report report = new Report(message, loop.getNowNs() + REPORT_LIFETIME_NS);
+    boolean isFull = isFull(message);
     loop.getNode()
         .broadcast(
             target -> {
@@ -188,27 +234,40 @@ public final class ClusterCapacity implements ElectionSpaceCheck {
   }
 
   private void sendReportIfDue() {
-    boolean isFull = isLocalNodeFull();
-    if (isFull == hasReportedFull && loop.getNowNs() < nextReportNs) {
+    DiskReport report =
+        DiskReport.newBuilder()
+            .setDiskFull(localDisk.isFull())
+            .setDiskExhausted(localDisk.isExhausted())
+            .setSpareBytesPerReplica(localDisk.getSpareBytes() / hostReplicaCount)
+            .setMemoryFull(localMemory.isExceeded())
+            .setHasHeadroom(hasHeadroom(loop.getNodeId()))
+            .addAllSuspendedShards(localSuspensions.listShards())
+            .setSuspensionDurationNs(getSuspensionDurationNs(loop.getNodeId()))
+            .build();
+    if (isFull(report) == isFull(lastReport)
+        && report.getSuspendedShardsList().equals(lastReport.getSuspendedShardsList())
+        && loop.getNowNs() < nextReportNs) {
       return;
     }
+    // Any leader can write the in half of an edge to a shard of this node.
+    boolean isForAllNodes = reportsShortage(report) || reportsShortage(lastReport);
     for (NodeInfo node : topology.getClusterMap().getNodesList()) {
-      // Any leader can write the in half of an edge to a shard of this node.
-      if (node.getId() != loop.getNodeId()
-          && (isFull || hasReportedFull || shardPeers.get(node.getId()))) {
+      if (node.getId() != loop.getNodeId() && (isForAllNodes || shardPeers.get(node.getId()))) {
         loop.getMessenger()
             .sendToLoop(node.getId(), 0, MessageType.DISK_REPORT)
-            .writeMessage(
-                DiskReport.newBuilder()
-                    .setDiskFull(localDisk.isFull())
-                    .setDiskExhausted(localDisk.isExhausted())
-                    .setSpareBytesPerReplica(localDisk.getSpareBytes() / hostReplicaCount)
-                    .setMemoryFull(isMemoryFull.getAsBoolean())
-                    .build());
+            .writeMessage(report);
       }
     }
-    hasReportedFull = isFull;
+    lastReport = report;
     nextReportNs = loop.getNowNs() + REPORT_INTERVAL_NS;
+  }
+
+  private static boolean isFull(DiskReport report) {
+    return report.getDiskFull() || report.getMemoryFull();
+  }
+
+  private static boolean reportsShortage(DiskReport report) {
+    return isFull(report) || report.getSuspendedShardsCount() > 0;
   }
 
   /** Nodes with one host name are assumed to share a disk, as those of a local cluster do. */

@@ -30,6 +30,7 @@ public final class DiskSpace {
   private final long walFileBytes;
   private final AtomicLongArray checkpointBytesByLoop;
   private volatile long spareBytes;
+  private volatile long sampledReserveBytes;
   private volatile boolean isFull;
   private volatile boolean isExhausted;
   private volatile LongPredicate isBackfillPaused = _ -> false;
@@ -81,6 +82,16 @@ public final class DiskSpace {
     return spareBytes;
   }
 
+  /** Returns whether the free space is at least twice the reserve. */
+  boolean hasHeadroom() {
+    return !isFull && spareBytes >= sampledReserveBytes;
+  }
+
+  /** Returns whether a quarter more than the reserve stays free after writing {@code byteCount}. */
+  boolean hasRoomFor(long byteCount) {
+    return !isFull && spareBytes - byteCount >= sampledReserveBytes / 4;
+  }
+
   /** Like {@link #getSpareBytes}, but not sampled. Blocks. */
   public long measureSpareBytes() {
     return Math.max(0, fileSystem.getFreeBytes() - getReserveBytes());
@@ -99,7 +110,7 @@ public final class DiskSpace {
         Problem.newBuilder()
             .setSeverity(Problem.Severity.CRITICAL)
             .setDescription(
-                "Node %d has less free disk space than `disk.reserve`, or cannot allocate a file, so its shards refuse puts."
+                "Node %d has less free disk space than `disk.reserve`, or cannot allocate a file, so its shards refuse puts unless its replicas are suspended."
                     .formatted(nodeId))
             .setRemedy("Free space or inodes on its disk, or lower the retention.")
             .build());
@@ -119,6 +130,7 @@ public final class DiskSpace {
   private void takeSample() {
     long freeBytes = fileSystem.getFreeBytes();
     long reserveBytes = getReserveBytes();
+    sampledReserveBytes = reserveBytes;
     spareBytes = Math.max(0, freeBytes - reserveBytes);
     boolean wasFull = isFull;
     boolean hasFailedAllocation = hasRecentSpaceError() || storage.getWal().isStalled();
@@ -126,9 +138,7 @@ public final class DiskSpace {
     isExhausted = freeBytes < Math.min(walFileBytes, reserveBytes) || hasFailedAllocation;
     if (isFull != wasFull) {
       LOG.warn(
-          "The disk has {} bytes free; puts are {}",
-          freeBytes,
-          isFull ? "refused" : "accepted again");
+          "The disk has {} bytes free, and is {}", freeBytes, isFull ? "full" : "no longer full");
     }
   }
 

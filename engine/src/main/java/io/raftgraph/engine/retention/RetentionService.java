@@ -7,6 +7,7 @@ import io.raftgraph.engine.runtime.Node;
 import io.raftgraph.engine.shard.NodeReplicas;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.ReplicaListener;
+import io.raftgraph.engine.shard.RetainedFiles;
 import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.engine.wire.proto.CleanupRequest;
 import io.raftgraph.protocol.v1.RetentionPolicy;
@@ -25,6 +26,9 @@ import java.util.function.ToLongFunction;
 public final class RetentionService implements ReplicaListener {
   private static final long INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  /** A full disk ends no snapshot while its replica may still be suspended instead. */
+  private static final long SUSPENSION_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
+
   private record ReplicaRetention(
       Replica replica,
       FloorAdvancer advancer,
@@ -37,6 +41,7 @@ public final class RetentionService implements ReplicaListener {
   private final ToLongFunction<Replica> transferPins;
   private final RetentionPolicies policies;
   private final Map<Integer, ReplicaRetention> retentionByShard = new LinkedHashMap<>();
+  private final Map<Integer, Long> shortageStartNsByShard = new HashMap<>();
   private final ClusterCapacity capacity;
   private final ClusterClock clock;
 
@@ -67,12 +72,17 @@ public final class RetentionService implements ReplicaListener {
       ControlPlane controlPlane,
       ClusterClock clock,
       DiskSpace diskSpace,
+      MemoryUsage memory,
       ToLongFunction<Replica> transferPins) {
+    Suspensions suspensions =
+        new Suspensions(node.getPlatform().getMeterRegistry(), diskSpace, memory);
     List<ClusterCapacity> capacitiesByLoop = new ArrayList<>();
     List<RetentionService> servicesByLoop = new ArrayList<>();
     for (EngineLoop loop : node.getLoops()) {
-      ClusterCapacity capacity = new ClusterCapacity(loop, diskSpace, capacitiesByLoop);
+      ClusterCapacity capacity =
+          new ClusterCapacity(loop, diskSpace, memory, suspensions, capacitiesByLoop);
       capacitiesByLoop.add(capacity);
+      ReplicaSuspender.install(loop, replicas.get(loop), capacity, suspensions);
       RetentionPolicies policies =
           new RetentionPolicies(loop, replicas.get(loop), controlPlane.getStore(loop));
       RetentionService service =
@@ -117,6 +127,7 @@ public final class RetentionService implements ReplicaListener {
   @Override
   public void onClosed(Replica replica) {
     retentionByShard.remove(replica.getShard());
+    shortageStartNsByShard.remove(replica.getShard());
   }
 
   @Override
@@ -213,6 +224,18 @@ public final class RetentionService implements ReplicaListener {
     return limitBytes;
   }
 
+  /** Returns whether a disk at its reserve has made {@code shard} refuse puts for a while. */
+  private boolean updateShortage(int shard, Map<Integer, Long> spareBytesByNode) {
+    if (spareBytesByNode.entrySet().stream()
+        .noneMatch(
+            spare -> spare.getValue() <= 0 && capacity.storesWrites(spare.getKey(), shard))) {
+      shortageStartNsByShard.remove(shard);
+      return false;
+    }
+    long startNs = shortageStartNsByShard.computeIfAbsent(shard, _ -> loop.getNowNs());
+    return loop.getNowNs() - startNs >= SUSPENSION_TIMEOUT_NS;
+  }
+
   private void applyPolicy() {
     RetentionPolicy policy = policies.getPolicy();
     long timeMs = clock.getExpiryTimeMs();
@@ -223,22 +246,28 @@ public final class RetentionService implements ReplicaListener {
       Map<Integer, Long> spareBytesByNode = capacity.getSpareBytesByNode(replica.getShard());
       long spareBytes = Collections.min(spareBytesByNode.values());
       long autoSizeBytes = updateAutoSize(retention, logBytes, spareBytesByNode);
+      boolean hasLastingShortage = updateShortage(replica.getShard(), spareBytesByNode);
       retention.advancer().recordEntryAges(policy);
       retention.advancer().logUnreliableTimes();
       if (replica.isLeader()) {
         long sizeBytes =
             policy.getSizeBytes() == RetentionSettings.AUTO ? autoSizeBytes : policy.getSizeBytes();
         retention.advancer().advanceFloor(timeMs, policy, sizeBytes);
-        if (spareBytes <= 0) {
+        if (hasLastingShortage) {
           retention.advancer().deleteSnapshotPinsAtFloor(sizeBytes);
         }
       }
-      retention
-          .cleaner()
-          .clean(
-              Math.min(
-                  retention.advancer().getPinnedIndex(timeMs), transferPins.applyAsLong(replica)),
-              logBytes > spareBytes);
+      RetainedFiles retained = replica.getRetainedFiles();
+      long transferIndex = transferPins.applyAsLong(replica);
+      if (retained == null) {
+        retention
+            .cleaner()
+            .clean(
+                Math.min(retention.advancer().getPinnedIndex(timeMs), transferIndex),
+                logBytes > spareBytes);
+      } else {
+        retention.cleaner().deleteSegmentsBefore(Math.min(retained.floorIndex(), transferIndex));
+      }
       checkpointBytes = Math.max(checkpointBytes, replica.getState().getGraph().getMemoryBytes());
     }
     diskSpace.setCheckpointBytes(loop, checkpointBytes);

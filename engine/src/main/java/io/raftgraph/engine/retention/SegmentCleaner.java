@@ -85,6 +85,18 @@ final class SegmentCleaner {
     }
   }
 
+  /** Like {@link #clean} for a suspended replica, which can ask its leader for nothing. */
+  void deleteSegmentsBefore(long retainedIndex) {
+    long endIndex = Math.min(retainedIndex, replica.getAppliedState().getSnapshotId().index() + 1);
+    List<SegmentRange> ranges = log.getSegmentRanges();
+    if (!isBusy
+        && !replica.getRaft().isRepairing()
+        && ranges.size() > 1
+        && ranges.getFirst().end().index() < endIndex) {
+      runTask(() -> log.truncatePrefix(endIndex));
+    }
+  }
+
   static long getCheckpointDelayNs(Replica replica) {
     return TimeUnit.SECONDS.toNanos(
         replica.getState().getGraph().getSnapshotBytes() / CHECKPOINT_BYTES_PER_SECOND);

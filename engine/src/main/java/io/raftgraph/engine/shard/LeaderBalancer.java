@@ -209,6 +209,7 @@ public final class LeaderBalancer {
   private boolean shouldLead(Replica replica) {
     int leaderId = replica.getRaft().leaderId();
     return canLead(replica)
+        && replicas.allowsLeadershipRequest()
         && leaderId != Configuration.NO_NODE
         && replica.isCaughtUp(MAX_REQUESTER_LAG_MS)
         && isPreferred(replica.getShard(), loop.getNodeId(), leaderId);

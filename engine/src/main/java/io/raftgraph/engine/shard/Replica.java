@@ -41,6 +41,7 @@ public final class Replica {
   private final PublishedLog publishedLog = new PublishedLog();
   private AppliedState applied;
   private @Nullable RepairProgress repairProgress;
+  private @Nullable RetainedFiles retainedFiles;
   private boolean isFlushRequested;
   private boolean isClosed;
 
@@ -163,6 +164,15 @@ public final class Replica {
 
   public long getLagEntries() {
     return raft.lagEntries();
+  }
+
+  /** Returns null unless the replica is suspended, so that its own state may retain too much. */
+  public @Nullable RetainedFiles getRetainedFiles() {
+    return raft.isSuspendedForCapacity() ? retainedFiles : null;
+  }
+
+  public void setRetainedFiles(RetainedFiles retainedFiles) {
+    this.retainedFiles = retainedFiles;
   }
 
   public @Nullable RepairProgress getRepairProgress() {

@@ -13,12 +13,15 @@ import io.raftgraph.storage.LoopStorage;
 import io.raftgraph.storage.PeerGenerations;
 import io.raftgraph.storage.ShardLog;
 import io.raftgraph.storage.file.CorruptFileException;
+import io.raftgraph.storage.file.StorageFullException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +40,8 @@ public final class Replicas implements Topology.Listener {
 
   /** Above this much unwritten log on the node, each replica is limited to an equal share. */
   private static final long MAX_NODE_UNWRITTEN_BYTES = 128 << 20;
+
+  private static final long FULL_DISK_RETRY_DELAY_NS = TimeUnit.SECONDS.toNanos(1);
 
   private final EngineLoop loop;
   private final Topology topology;
@@ -70,6 +75,7 @@ public final class Replicas implements Topology.Listener {
   private boolean hasPostponedDeletion;
   private volatile boolean isLoopCatchingUp;
   private Predicate<Replica> membershipGuard = _ -> true;
+  private BooleanSupplier leadershipGuard = () -> true;
 
   Replicas(
       EngineLoop loop,
@@ -103,6 +109,15 @@ public final class Replicas implements Topology.Listener {
 
   public boolean allowsMembershipChange(Replica leader) {
     return membershipGuard.test(leader);
+  }
+
+  /** Lets this loop ask for its preferred leaderships only while {@code guard} holds. */
+  public void setLeadershipGuard(BooleanSupplier guard) {
+    leadershipGuard = guard;
+  }
+
+  boolean allowsLeadershipRequest() {
+    return leadershipGuard.getAsBoolean();
   }
 
   public CommitLatency getCommitLatency() {
@@ -387,6 +402,11 @@ public final class Replicas implements Topology.Listener {
         cause.getMessage());
     loop.getNode().getFailures().recordDamage(cause.getPath());
     loop.getMeterRegistry().counter("raftgraph.replicas.quarantined").increment();
+    renameDamagedFiles(shard);
+  }
+
+  /** A rename needs a directory entry, for which a full disk may have no space. */
+  private void renameDamagedFiles(int shard) {
     ShardLog log = storage.getShard(shard);
     loop.runInBackground(
         Platform.Pool.BULK,
@@ -397,7 +417,13 @@ public final class Replicas implements Topology.Listener {
           // Also without an assignment: after a rebuild, the group may need this voter.
           load(shard);
         },
-        platform::halt);
+        failure -> {
+          if (failure instanceof StorageFullException) {
+            loop.schedule(FULL_DISK_RETRY_DELAY_NS, () -> renameDamagedFiles(shard));
+          } else {
+            platform.halt(failure);
+          }
+        });
   }
 
   private void deleteFiles(int shard, long term) {

@@ -40,6 +40,8 @@ import io.raftgraph.engine.wire.proto.RecordsRequest;
 import io.raftgraph.engine.wire.proto.RolloutStep;
 import io.raftgraph.engine.wire.proto.RolloutStepReply;
 import io.raftgraph.engine.wire.proto.SurveyRequest;
+import io.raftgraph.engine.wire.proto.SuspensionConsent;
+import io.raftgraph.engine.wire.proto.SuspensionRequest;
 import io.raftgraph.engine.wire.proto.TimeReply;
 import io.raftgraph.engine.wire.proto.VoterRoutes;
 import io.raftgraph.protocol.v1.ClusterMap;
@@ -203,6 +205,7 @@ public enum MessageType {
   READ_SNAPSHOT_CHUNK(122, 1, protobuf(ChunkRequest.class), encodedBy("ChunkReply"), Flag.BULK),
   DISK_REPORT(124, 1, protobuf(DiskReport.class), Flag.UNPROBED),
   LOSS_REPORT(125, 1, protobuf(LossReport.class)),
+  REQUEST_SUSPENSION(126, 1, protobuf(SuspensionRequest.class), protobuf(SuspensionConsent.class)),
 
   // Overload control: 130-139
 

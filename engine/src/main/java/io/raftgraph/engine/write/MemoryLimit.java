@@ -1,5 +1,6 @@
 package io.raftgraph.engine.write;
 
+import io.raftgraph.engine.retention.MemoryUsage;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Node;
 import io.raftgraph.engine.runtime.Setting;
@@ -12,7 +13,7 @@ import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.IntStream;
 
 /** Tracks the native memory of a node's replicas against {@code memory.limit}. Thread-safe. */
-public final class MemoryLimit {
+public final class MemoryLimit implements MemoryUsage {
   static final Setting<Long> LIMIT =
       Setting.ofMemorySize(
           "memory.limit",
@@ -44,8 +45,14 @@ public final class MemoryLimit {
         SAMPLE_INTERVAL_NS, () -> sampleLoop(loop, replicas.getAll(), reclaimer));
   }
 
-  boolean isExceeded() {
-    return usedBytes > limitBytes;
+  @Override
+  public long getUsedBytes() {
+    return usedBytes;
+  }
+
+  @Override
+  public long getLimitBytes() {
+    return limitBytes;
   }
 
   private List<Problem> listProblems(int nodeId) {
@@ -56,7 +63,8 @@ public final class MemoryLimit {
         Problem.newBuilder()
             .setSeverity(Problem.Severity.CRITICAL)
             .setDescription(
-                "Node %d has reached `memory.limit`, so its shards refuse puts.".formatted(nodeId))
+                "Node %d has reached `memory.limit`, so its shards refuse puts unless its replicas are suspended."
+                    .formatted(nodeId))
             .setRemedy("Delete or expire data, raise `memory.limit`, or add nodes.")
             .build());
   }
@@ -68,8 +76,7 @@ public final class MemoryLimit {
     bytesByLoop.set(loop.getIndex(), deltaBytes + outcomeBytes);
     usedBytes = IntStream.range(0, bytesByLoop.length()).mapToLong(bytesByLoop::get).sum();
     // Checkpoints cannot help if outcomes or other loops hold nearly all of the memory.
-    if (usedBytes > limitBytes - limitBytes / 4
-        && deltaBytes > limitBytes / 8 / bytesByLoop.length()) {
+    if (!hasHeadroom(0) && deltaBytes > limitBytes / 8 / bytesByLoop.length()) {
       reclaimer.requestCheckpoint(replicas);
     }
   }

@@ -26,6 +26,7 @@ final class MemoryReclaimer {
   private @Nullable Replica awaitedReplica;
   private @Nullable SnapshotId previousSnapshot;
   private long deadlineNs;
+  private boolean isLocalCheckpoint;
 
   MemoryReclaimer(EngineLoop loop, Replicas replicas) {
     this.loop = loop;
@@ -47,6 +48,7 @@ final class MemoryReclaimer {
   /** Does nothing while the previous request is in progress. {@code replicas} must not be empty. */
   void requestCheckpoint(List<Replica> replicas) {
     if (awaitedReplica != null
+        && awaitedReplica.getRaft().isSuspendedForCapacity() == isLocalCheckpoint
         && Objects.equals(awaitedReplica.getAppliedState().getSnapshotId(), previousSnapshot)
         && loop.getNowNs() < deadlineNs) {
       return;
@@ -55,11 +57,25 @@ final class MemoryReclaimer {
         Collections.max(replicas, Comparator.comparingLong(MemoryReclaimer::getDeltaBytes));
     previousSnapshot = awaitedReplica.getAppliedState().getSnapshotId();
     deadlineNs = loop.getNowNs() + TIMEOUT_NS;
+    isLocalCheckpoint = awaitedReplica.getRaft().isSuspendedForCapacity();
+    if (isLocalCheckpoint) {
+      checkpointLocally(awaitedReplica);
+      return;
+    }
     loop.getCalls()
         .callLeader(
             awaitedReplica.getShard(),
             MessageType.RECLAIM_MEMORY,
             deadlineNs,
             ShardCall.of(_ -> {}, _ -> {}, _ -> {}));
+  }
+
+  /** A suspended replica receives no checkpoint marker from its leader. */
+  private void checkpointLocally(Replica replica) {
+    if (replica.getRaft().isRepairing()) {
+      awaitedReplica = null;
+    } else if (replica.getAppliedIndex() > replica.getAppliedState().getSnapshotId().index()) {
+      replica.requestLocalCheckpoint();
+    }
   }
 }

@@ -90,7 +90,7 @@ public final class Writes {
             (bytes, offset, length, _, context) ->
                 coordinator.handleRequest(bytes, offset, length, context));
     memoryLimit.monitorLoop(loop, replicas);
-    capacity.setMemoryCheck(memoryLimit::isExceeded);
+
     WriteAdmission admission = new WriteAdmission(loop.getSettings(), capacity, deletions);
     ShardWriteHandler writeHandler =
         new ShardWriteHandler(loop, clock, window, replicas, admission, mirrors, deletions);

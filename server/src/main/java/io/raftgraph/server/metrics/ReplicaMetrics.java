@@ -9,6 +9,7 @@ import io.raftgraph.engine.runtime.Node;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.raft.Configuration;
+import io.raftgraph.raft.Role;
 import io.raftgraph.storage.segment.LogPosition;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -52,12 +53,18 @@ public final class ReplicaMetrics {
     registry.counter("raftgraph.replicas.quarantined");
     registerSum("raftgraph.replicas", _ -> 1);
     registerSum("raftgraph.replicas.leading", replica -> replica.isLeader() ? 1 : 0);
-    registerSum("raftgraph.replicas.recovering", replica -> replica.isCurrent() ? 0 : 1);
+    registerSum(
+        "raftgraph.replicas.recovering",
+        replica -> replica.getRaft().role() == Role.RECOVERING ? 1 : 0);
     registerSum(
         "raftgraph.replicas.repairing", replica -> replica.getRepairProgress() == null ? 0 : 1);
     registerSum(
         "raftgraph.replicas.leaderless",
-        replica -> replica.getRaft().leaderId() == Configuration.NO_NODE ? 1 : 0);
+        replica ->
+            replica.getRaft().leaderId() == Configuration.NO_NODE
+                    && !replica.getRaft().isSuspendedForCapacity()
+                ? 1
+                : 0);
     registerSum("raftgraph.replicas.quiescent", replica -> replica.getRaft().isQuiescent() ? 1 : 0);
     registerSum("raftgraph.replica.lag.entries", Replica::getLagEntries);
     registerGauge(

@@ -59,6 +59,8 @@ public final class SimulatedFileSystem implements FileSystem {
 
   private final Map<String, Object> lockOwners = new HashMap<>();
   private long capacityBytes = DEFAULT_CAPACITY_BYTES;
+  private long foreignBytes;
+  private boolean refusesRenames;
   private long mutationsUntilCrash = Long.MAX_VALUE;
   private final Map<String, Integer> crashCountsByRenameDirectory = new HashMap<>();
   private boolean nextSyncFails;
@@ -103,6 +105,9 @@ public final class SimulatedFileSystem implements FileSystem {
 
   @Override
   public synchronized void rename(String source, String target) {
+    if (refusesRenames) {
+      throw new StorageFullException(target, new IOException("No space left on device"));
+    }
     Integer mutationCount = crashCountsByRenameDirectory.remove(FileSystem.getParent(source));
     if (mutationCount != null) {
       scheduleCrash(mutationCount);
@@ -159,7 +164,7 @@ public final class SimulatedFileSystem implements FileSystem {
 
   @Override
   public synchronized long getFreeBytes() {
-    return Math.max(0, capacityBytes - getUsedBytes());
+    return Math.max(0, capacityBytes - getUsedBytes() - foreignBytes);
   }
 
   @Override
@@ -174,6 +179,16 @@ public final class SimulatedFileSystem implements FileSystem {
   /** Returns the sorted paths of all files. */
   public synchronized List<String> getFilePaths() {
     return List.copyOf(files.keySet());
+  }
+
+  /** Sets the space that other programs occupy. */
+  public synchronized void setForeignBytes(long foreignBytes) {
+    this.foreignBytes = foreignBytes;
+  }
+
+  /** Makes renames fail as on a disk without space for a directory entry. */
+  public synchronized void setRefusesRenames(boolean refusesRenames) {
+    this.refusesRenames = refusesRenames;
   }
 
   /** Makes writes that grow the files past {@code capacityBytes} fail as on a full disk. */

@@ -73,7 +73,11 @@ final class ExpiryChecker {
         observer.getLastResetNs(shard) >= requestTimeNs
             && (observer.isRebuilt(shard)
                 || !Collections.disjoint(cluster.profile.faults(), DiskDamage.FAULTS));
-    if (getMaxAgeMs(requestTimeNs) < leaseMs && !mayHaveLostFile) {
+    // A disk whose replica cannot be suspended ends snapshots. In a minority run, each one can be.
+    boolean mayHaveFilledDisk =
+        cluster.profile.faults().contains(Fault.LOW_DISK_SPACE)
+            && cluster.lowDiskEndNs >= requestTimeNs;
+    if (getMaxAgeMs(requestTimeNs) < leaseMs && !mayHaveLostFile && !mayHaveFilledDisk) {
       throw new PromiseViolation(
           "P6", "a snapshot of shard", shard, "expired within its lease of", leaseMs, "ms");
     }

@@ -11,6 +11,14 @@ enum Fault {
   CLUSTER_POWER_LOSS,
   FAILED_FSYNC,
   FULL_DISK,
+  /**
+   * Another program leaves less free space than {@code disk.reserve}, but enough for all writes.
+   */
+  LOW_DISK_SPACE,
+  /**
+   * The node restarts with a {@code memory.limit} that it exceeds, and later with its usual one.
+   */
+  LOW_MEMORY,
   SLOW_DISK,
   BIT_ROT,
   WIPED_DISK,

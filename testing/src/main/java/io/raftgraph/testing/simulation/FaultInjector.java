@@ -1,18 +1,24 @@
 package io.raftgraph.testing.simulation;
 
+import io.raftgraph.engine.runtime.Settings;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.MembershipChange;
 import io.raftgraph.storage.simulation.SimulatedFileSystem;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 
 /** Injects the faults of a {@link Profile} at random times, and ends all of them on request. */
 final class FaultInjector {
   private static final long MEAN_DURATION_NS = 1200 * Scheduler.MILLISECOND_NS;
   static final int MAX_ADDED_NODES = 2;
+
+  /** Half of the automatic {@code disk.reserve}. */
+  private static final long LOW_FREE_BYTES = 512 << 20;
 
   /** The part of {@link Convergence}'s timeout during which a process may still be paused. */
   private static final long MAX_REMAINING_PAUSE_NS = 45 * Scheduler.SECOND_NS;
@@ -23,12 +29,15 @@ final class FaultInjector {
   private static final List<Duration> TEMPORARY_CLOCK_ERRORS =
       List.of(Duration.ofMinutes(10), Duration.ofDays(2), Duration.ofDays(365));
 
-  /** The faults that leave other nodes healthy. A full disk does not: its shards refuse puts. */
+  /** The faults that leave other nodes healthy. */
   private static final List<Fault> NODE_FAULTS =
       List.of(
           Fault.CRASH,
           Fault.POWER_LOSS,
           Fault.FAILED_FSYNC,
+          Fault.FULL_DISK,
+          Fault.LOW_DISK_SPACE,
+          Fault.LOW_MEMORY,
           Fault.SLOW_DISK,
           Fault.BIT_ROT,
           Fault.WIPED_DISK,
@@ -128,6 +137,16 @@ final class FaultInjector {
             durationNs,
             () -> machine.disk.setCapacityBytes(SimulatedFileSystem.DEFAULT_CAPACITY_BYTES));
       }
+      case LOW_DISK_SPACE -> {
+        machine.disk.setForeignBytes(SimulatedFileSystem.DEFAULT_CAPACITY_BYTES - LOW_FREE_BYTES);
+        cluster.lowDiskEndNs =
+            Math.max(cluster.lowDiskEndNs, scheduler.getNowNs() + 3 * durationNs);
+        undoAfter(3 * durationNs, () -> machine.disk.setForeignBytes(0));
+      }
+      case LOW_MEMORY -> {
+        restartWithSettings(machine, cluster.overrideSettings(Map.of("memory.limit", "1B")));
+        undoAfter(3 * durationNs, () -> restartWithSettings(machine, null));
+      }
       case SLOW_DISK -> {
         machine.diskDelayNs = random.nextLong(Math.min(durationNs, Scheduler.SECOND_NS));
         undoAfter(durationNs, () -> machine.diskDelayNs = cluster.profile.diskDelayNs());
@@ -161,6 +180,13 @@ final class FaultInjector {
       }
     }
     return true;
+  }
+
+  private void restartWithSettings(Machine machine, @Nullable Settings settings) {
+    machine.settings = settings;
+    if (machine.process != null) {
+      cluster.crashNode(machine, 0);
+    }
   }
 
   private void injectRandomFault() {

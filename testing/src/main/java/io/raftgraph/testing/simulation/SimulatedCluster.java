@@ -49,6 +49,9 @@ final class SimulatedCluster implements AutoCloseable {
   /** The unexpected exceptions that the processes survived which have ended since. */
   long internalErrorCount;
 
+  /** Until when a {@link Fault#LOW_DISK_SPACE} fault lasts. */
+  long lowDiskEndNs = Long.MIN_VALUE;
+
   /** The processes that have ended. */
   long exitCount;
 
@@ -68,10 +71,7 @@ final class SimulatedCluster implements AutoCloseable {
     this.scheduler = scheduler;
     this.profile = profile;
     this.coverage = coverage;
-    // The smallest cache evicts all the time.
-    Map<String, String> values = new HashMap<>(Map.of("query.list_cache.size", "1KiB"));
-    values.putAll(profile.settings());
-    settings = new Settings(values, Engine.SETTINGS);
+    settings = overrideSettings(Map.of());
 
     network = new Network(this, scheduler);
     observer = new CommitObserver(scheduler, profile.shardCount(), coverage);
@@ -85,6 +85,16 @@ final class SimulatedCluster implements AutoCloseable {
       startProcess(process, () -> Engine.create(process.createConfig(), process, map));
     }
     superviseMachines();
+    new SuspensionChecker(this).start();
+  }
+
+  /** Returns the profile's settings, with {@code overrides}. */
+  Settings overrideSettings(Map<String, String> overrides) {
+    // The smallest cache evicts all the time.
+    Map<String, String> values = new HashMap<>(Map.of("query.list_cache.size", "1KiB"));
+    values.putAll(profile.settings());
+    values.putAll(overrides);
+    return new Settings(values, Engine.SETTINGS);
   }
 
   /** Adds a machine, whose node starts once a cluster map names it. */

@@ -126,6 +126,10 @@ final class SimulatedProcess implements Platform {
     return getEngine().getReplicas(getEngine().getNode().getShardLoop(shard)).get(shard);
   }
 
+  boolean isPaused() {
+    return pauseCount > 0;
+  }
+
   void forEachReplica(Consumer<Replica> action) {
     getLoops().forEach(loop -> getEngine().getReplicas(loop).getAll().forEach(action));
   }

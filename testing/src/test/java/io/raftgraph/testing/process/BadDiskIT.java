@@ -299,15 +299,26 @@ class BadDiskIT {
   }
 
   @Test
-  void followerBelowItsReserveRefusesPutsUntilItStops() {
+  void replicaBelowItsReserveIsSuspendedUntilItsShardNeedsIt() {
     try (RepairFixture fixture = new RepairFixture(directory)) {
       TestCluster cluster = fixture.cluster;
       int leader = cluster.awaitPreferredLeader(0);
-      int follower = leader % 3 + 1;
-      cluster.killNodes(follower);
-      cluster.getLauncher().updateSettings(follower, Map.of("disk.reserve", "100000TiB"));
-      cluster.startNodes(follower);
+      int fullNode = leader % 3 + 1;
+      int otherNode = fullNode % 3 + 1;
+      cluster.killNodes(fullNode);
+      cluster.getLauncher().updateSettings(fullNode, Map.of("disk.reserve", "100000TiB"));
+      cluster.startNodes(fullNode);
 
+      waitUntil(
+          "the replica is suspended",
+          () -> fixture.getReplica(fullNode).getRole() == ReplicaStatus.Role.SUSPENDED);
+      waitUntil(
+          "a put is saved",
+          () -> !cluster.sendPost(leader, "/v1/write", PUT_REQUEST).body().contains("error"));
+      fixture.writeVertices(40);
+      assertThat(fixture.getReplica(fullNode).getLagEntries()).isPositive();
+
+      cluster.killNodes(otherNode);
       waitUntil(
           "the leader refuses a put",
           () ->
@@ -315,11 +326,19 @@ class BadDiskIT {
                   .sendPost(leader, "/v1/write", PUT_REQUEST)
                   .body()
                   .contains(
-                      "node " + follower + ", a replica of shard 0, has less free disk space"));
+                      "node " + fullNode + ", a replica of shard 0, has less free disk space"));
+      assertThat(
+              cluster
+                  .getClient()
+                  .write(Mutations.deleteVertex(RepairFixture.createVertexId(-1)))
+                  .getResultsCount())
+          .isOne();
 
-      cluster.killNodes(follower);
+      cluster.startNodes(otherNode);
+      cluster.killNodes(fullNode);
+      cluster.getLauncher().updateSettings(fullNode, Map.of("disk.reserve", "auto"));
+      cluster.startNodes(fullNode);
       fixture.writeVertices(4);
-      cluster.startNodes(follower);
       fixture.assertAllReplicasHoldAllWrites();
     }
   }

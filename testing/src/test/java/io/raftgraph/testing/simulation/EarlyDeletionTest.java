@@ -225,6 +225,9 @@ final class EarlyDeletionTest {
       putEdge(nodeId % 3 + 1);
     }
     cluster.runFor(Duration.ofSeconds(2));
+    // Peers without twice their reserve consent to no suspension, so the node catches up at once.
+    IntStream.rangeClosed(1, 3).forEach(peerId -> setFreeBytes(peerId, 2 * RESERVE_BYTES - 4096));
+    cluster.runFor(Duration.ofSeconds(2));
     setFreeBytes(nodeId, RESERVE_BYTES / 2);
     cluster.healNetwork();
     cluster.runFor(Duration.ofSeconds(10));

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatNoException;
 import io.raftgraph.engine.Engine;
 import io.raftgraph.engine.runtime.Settings;
 import io.raftgraph.protocol.v1.WriteResponse;
-import io.raftgraph.testing.ExpectedFailure;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -42,7 +41,6 @@ class FullFollowerTest {
   }
 
   @Test
-  @ExpectedFailure("one follower below disk.reserve refuses the puts of its shards")
   void healthyMajoritySavesPuts() {
     ScriptedShard shard = new ScriptedShard(Map.of());
     try (SimulatedCluster cluster = shard.cluster) {

@@ -3,8 +3,6 @@ package io.raftgraph.testing.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Message;
-import io.raftgraph.engine.Engine;
-import io.raftgraph.engine.runtime.Settings;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.protocol.v1.Consistency;
 import io.raftgraph.protocol.v1.ErrorCode;
@@ -13,7 +11,6 @@ import io.raftgraph.protocol.v1.GetResponse;
 import io.raftgraph.protocol.v1.WriteResponse;
 import io.raftgraph.raft.RaftNode;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -180,24 +177,6 @@ class ScriptedFailureTest {
       assertThat(((ErrorDetail) callNode(machine, createWrite())).getCode())
           .isEqualTo(ErrorCode.STORAGE_FULL);
     }
-  }
-
-  @Test
-  void followerAtItsMemoryLimitRefusesPutsUntilItStops() {
-    Map<String, String> settings = new HashMap<>(SETTINGS);
-    settings.put("memory.limit", "1KiB");
-    follower.settings = new Settings(settings, Engine.SETTINGS);
-    cluster.crashNode(follower, 0);
-    scheduler.runFor(3 * SECOND_NS);
-    follower.settings = null;
-
-    ErrorDetail refusal = (ErrorDetail) callNode(leader, createWrite());
-    assertThat(refusal.getCode()).isEqualTo(ErrorCode.STORAGE_FULL);
-    assertThat(refusal.getMessage()).contains(follower.toString(), "memory.limit");
-
-    cluster.crashNode(follower, UNTIL_HEALED_NS);
-    scheduler.runFor(4 * SECOND_NS);
-    assertThat(callNode(leader, createWrite())).isInstanceOf(WriteResponse.class);
   }
 
   @Test

@@ -79,6 +79,7 @@ class SimulationTest {
             "raftgraph.repair.source.failures",
             "raftgraph.repairs",
             "raftgraph.replica.moves",
+            "raftgraph.replica.suspensions",
             "raftgraph.replicas.quarantined",
             "raftgraph.retention.truncations",
             "replica.state_replaced",

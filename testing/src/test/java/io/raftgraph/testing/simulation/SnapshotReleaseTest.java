@@ -170,8 +170,10 @@ class SnapshotReleaseTest {
       sizeLimited.scheduler.runFor(5 * SECOND_NS);
       assertThat(RetentionFloor.read(getState(sizeLimited)).sequence()).isEqualTo(2);
 
-      Machine follower = sizeLimited.findFollower();
-      follower.disk.setCapacityBytes(follower.disk.getUsedBytes() + (64 << 10));
+      // A single full replica would be suspended instead.
+      for (Machine machine : sizeLimited.cluster.getMachines()) {
+        machine.disk.setCapacityBytes(machine.disk.getUsedBytes() + (64 << 10));
+      }
       sizeLimited.scheduler.runFor(10 * SECOND_NS);
 
       assertThat(RetentionFloor.read(getState(sizeLimited)).sequence()).isGreaterThan(15);
