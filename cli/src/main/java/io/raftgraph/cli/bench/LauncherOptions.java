@@ -51,6 +51,11 @@ public final class LauncherOptions implements ClusterControl.Launcher {
       description = "An unpacked release or built checkout that the nodes run. Default: this one.")
   @Nullable Path serverHome;
 
+  @Option(
+      names = "--dedicated-index-nodes",
+      description = "The index nodes hold no replicas, so at least three other nodes are needed.")
+  boolean hasDedicatedIndexNodes;
+
   @Override
   public ClusterControl startCluster(ClusterShape shape) throws IOException {
     return startCluster(shape, ClientCredentials.NONE);
@@ -72,6 +77,7 @@ public final class LauncherOptions implements ClusterControl.Launcher {
             .setNodeCount(shape.nodeCount())
             .setShardCount(shape.shardCount())
             .setIndexNodeCount(shape.indexNodeCount())
+            .setDedicatedIndexNodes(hasDedicatedIndexNodes)
             .setBasePort(basePort == null ? ports.getBasePort() : basePort)
             .setCredentials(
                 settings.containsKey(ServerSettings.TLS_CERTIFICATE.key())

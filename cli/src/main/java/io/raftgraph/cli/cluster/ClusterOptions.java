@@ -16,6 +16,7 @@ public final class ClusterOptions {
   int shardCount = DEFAULT_SHARD_COUNT;
   int rackCount = 3;
   int indexNodeCount;
+  boolean hasDedicatedIndexNodes;
   OptionalInt replicaCount = OptionalInt.empty();
   int basePort = 7400;
   boolean isDetached;
@@ -50,6 +51,12 @@ public final class ClusterOptions {
   /** Gives the first {@code indexNodeCount} nodes a traversal index. The default is 0. */
   public ClusterOptions setIndexNodeCount(int indexNodeCount) {
     this.indexNodeCount = indexNodeCount;
+    return this;
+  }
+
+  /** Sets whether the index nodes hold no replicas. By default they do. */
+  public ClusterOptions setDedicatedIndexNodes(boolean hasDedicatedIndexNodes) {
+    this.hasDedicatedIndexNodes = hasDedicatedIndexNodes;
     return this;
   }
 

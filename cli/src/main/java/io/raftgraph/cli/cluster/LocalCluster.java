@@ -246,6 +246,7 @@ public final class LocalCluster {
     int id = getNodes().size() + 1;
     Map<String, String> settings = ConfigFile.read(getConfigFile(1));
     settings.remove(IndexSettings.IS_INDEX_NODE.key());
+    settings.remove(IndexSettings.HOLDS_REPLICAS.key());
     settings.putAll(NodeLayout.createIdentitySettings(file.basePort(), id, rack));
     settings.putAll(overrides);
     configureNode(id, settings, "");

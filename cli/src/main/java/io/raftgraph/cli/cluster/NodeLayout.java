@@ -62,6 +62,9 @@ public final class NodeLayout {
     }
     if (nodeId <= options.indexNodeCount) {
       settings.put(IndexSettings.IS_INDEX_NODE.key(), "true");
+      if (options.hasDedicatedIndexNodes) {
+        settings.put(IndexSettings.HOLDS_REPLICAS.key(), "false");
+      }
     }
     settings.putAll(options.getSettings(nodeId));
     return settings;
