@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.agrona.collections.IntArrayList;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves one {@code GraphService.Batch} stream. Confined to the loop of its connection.
@@ -47,13 +48,14 @@ final class BatchListener extends ServerCall.Listener<byte[]> {
   private final ServerLoop loop = ServerLoop.getCurrent();
   private final SendBudget budget;
   private final BatchOptions options;
+  private final @Nullable DirectMessageWriter directWriter;
   private final BatchWorker[] workers;
   private final LoopBalancer balancer;
   private final IntArrayList[] writeOffsetsByLoop;
   private final IntArrayList[] readOffsetsByLoop;
 
   private final AtomicLong queuedBytes = new AtomicLong();
-  private final PacedFlusher flusher = new PacedFlusher(this::flushResponse);
+  private final PacedFlusher flusher = new PacedFlusher(this::flushAfterCycle);
   private final CompletableFuture<Boolean> completion = new CompletableFuture<>();
   private WireWriter response = new WireWriter();
 
@@ -72,6 +74,7 @@ final class BatchListener extends ServerCall.Listener<byte[]> {
     this.options = options;
     this.stream = stream;
     this.budget = GrpcConnection.of(stream).createBatchBudget();
+    this.directWriter = GrpcConnection.of(stream).createDirectWriter();
     this.workers = new BatchWorker[api.loops().size()];
     this.writeOffsetsByLoop = new IntArrayList[workers.length];
     this.readOffsetsByLoop = new IntArrayList[workers.length];
@@ -257,6 +260,16 @@ final class BatchListener extends ServerCall.Listener<byte[]> {
     }
   }
 
+  private void flushAfterCycle() {
+    if (response.size() > 0) {
+      Slice encoded = takeResponse();
+      if (directWriter == null || GuardedCall.isClosed(stream) || !directWriter.tryWrite(encoded)) {
+        queueMessage(encoded);
+      }
+    }
+    flushResponse();
+  }
+
   private void flushResponse() {
     if (response.size() > 0) {
       sendResponse();
@@ -267,6 +280,11 @@ final class BatchListener extends ServerCall.Listener<byte[]> {
   }
 
   private void sendResponse() {
+    queueMessage(takeResponse());
+  }
+
+  /** The result is valid until the next result is added. */
+  private Slice takeResponse() {
     EngineLoop engineLoop = loop.getEngineLoop();
     response.writeVarintField(
         BatchResponse.CLUSTER_TIME_MS_FIELD_NUMBER,
@@ -285,9 +303,16 @@ final class BatchListener extends ServerCall.Listener<byte[]> {
     }
     Slice encoded = new Slice().wrap(response);
     response = encoded.length() > 2 * BatchWorker.FLUSH_BYTES ? new WireWriter() : response.clear();
+    return encoded;
+  }
+
+  private void queueMessage(Slice encoded) {
     if (!stream.isCancelled()) {
       int byteCount = encoded.length();
       stream.sendMessage(encoded);
+      if (directWriter != null) {
+        directWriter.recordQueuedMessage();
+      }
       if (!completion.isDone() && !stream.isReady()) {
         reservedBytes += budget.reserve(byteCount);
         unsentBytes += byteCount;

@@ -11,7 +11,8 @@ import io.netty.handler.codec.http2.Http2ConnectionHandler;
  * buffer and encrypts an empty message. The client has the same filter for its shaded Netty.
  */
 final class EmptyFlushFilter extends ChannelOutboundHandlerAdapter {
-  private boolean hasWritten = true;
+  private long writeCount;
+  private long flushedCount = -1;
 
   /** Inserts a filter below the HTTP/2 handler, unless the connection has closed. */
   static void install(ChannelPipeline pipeline) {
@@ -21,16 +22,20 @@ final class EmptyFlushFilter extends ChannelOutboundHandlerAdapter {
     }
   }
 
+  long getWriteCount() {
+    return writeCount;
+  }
+
   @Override
   public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
-    hasWritten = true;
+    writeCount++;
     context.write(message, promise);
   }
 
   @Override
   public void flush(ChannelHandlerContext context) {
-    if (hasWritten) {
-      hasWritten = false;
+    if (flushedCount != writeCount) {
+      flushedCount = writeCount;
       context.flush();
     }
   }

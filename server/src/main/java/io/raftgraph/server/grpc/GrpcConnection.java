@@ -26,11 +26,13 @@ public final class GrpcConnection {
   private final SendBudget sendBudget;
   private final ArrayDeque<Runnable> queuedSends = new ArrayDeque<>();
   private final PacedFlusher flusher = new PacedFlusher(this::runQueuedSends);
+  private final @Nullable TrackedConnection connection;
   private @Nullable TrackedConnection unauthenticatedConnection;
 
   private GrpcConnection(SendBudget totalBudget, @Nullable TrackedConnection connection) {
     this.totalBudget = totalBudget;
     this.sendBudget = totalBudget.createConnectionBudget();
+    this.connection = connection;
     this.unauthenticatedConnection = connection;
   }
 
@@ -71,6 +73,11 @@ public final class GrpcConnection {
   static int countStreams(Channel channel) {
     Http2ConnectionHandler handler = channel.pipeline().get(Http2ConnectionHandler.class);
     return handler == null ? 0 : handler.connection().numActiveStreams();
+  }
+
+  /** Called while a call starts. Returns null if the connection closed during its handshake. */
+  @Nullable DirectMessageWriter createDirectWriter() {
+    return connection == null ? null : new DirectMessageWriter(connection.getPipeline());
   }
 
   SendBudget createBatchBudget() {

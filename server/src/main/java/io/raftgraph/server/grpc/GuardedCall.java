@@ -40,6 +40,11 @@ final class GuardedCall<Q, R> extends ForwardingServerCall.SimpleForwardingServe
     return ((GuardedCall<?, ?>) call).isBulk;
   }
 
+  /** Returns whether the server has ended such a call. */
+  static boolean isClosed(ServerCall<?, ?> call) {
+    return ((GuardedCall<?, ?>) call).isClosed;
+  }
+
   static void closeWithError(ServerCall<?, ?> call, ErrorDetail error) {
     StatusRuntimeException failure = GrpcErrors.toStatusException(error);
     call.close(failure.getStatus(), failure.getTrailers());

@@ -13,10 +13,12 @@ import io.grpc.Status;
 import io.raftgraph.client.Mutations;
 import io.raftgraph.protocol.v1.BatchCall;
 import io.raftgraph.protocol.v1.BatchRequest;
+import io.raftgraph.protocol.v1.BatchResult;
 import io.raftgraph.protocol.v1.ChangeStreamsGrpc;
 import io.raftgraph.protocol.v1.GetRequest;
 import io.raftgraph.protocol.v1.GetResponse;
 import io.raftgraph.protocol.v1.GraphServiceGrpc;
+import io.raftgraph.protocol.v1.Property;
 import io.raftgraph.protocol.v1.StreamBatch;
 import io.raftgraph.protocol.v1.SubscribeRequest;
 import io.raftgraph.testing.process.TestCluster;
@@ -133,6 +135,43 @@ class UnreadResponsesIT {
       assertThat(errorMessages).anyMatch(message -> message.contains(REFUSAL));
       assertThat(RawGrpcClient.sendBatch(stream, List.of(call.toBuilder())).getFirst().hasGet())
           .isTrue();
+    }
+  }
+
+  /** Each stream receives several windows of small messages, and one starts to read late. */
+  @Test
+  void batchStreamsOfOneConnectionGetTheirOwnSmallResultsWithinTheirWindows() throws Exception {
+    int callCount = 100;
+    List<BatchCall.Builder> calls = new ArrayList<>();
+    List<Property> expectedProperties = new ArrayList<>();
+    for (String key : List.of("a", "b", "c")) {
+      GetRequest get = GetRequest.newBuilder().setVertex(createVertexId("account", key)).build();
+      cluster
+          .getClient()
+          .write(Mutations.putVertex(get.getVertex(), Map.of("text", key.repeat(3000))));
+      calls.add(BatchCall.newBuilder().setGet(get));
+      expectedProperties.add(cluster.getClient().get(get).getProperties(0));
+    }
+    try (RawGrpcClient grpc = connectGrpc()) {
+      var streams =
+          calls.stream().map(_ -> grpc.openStream(GraphServiceGrpc.getBatchMethod())).toList();
+      for (int id = 0; id < callCount; id++) {
+        streams.get(2).write(BatchRequest.newBuilder().addCalls(calls.get(2).setId(id)).build());
+        for (int index = 0; index < 2; index++) {
+          BatchResult result =
+              RawGrpcClient.sendBatch(streams.get(index), List.of(calls.get(index))).getFirst();
+          assertThat(result.getGet().getProperties(0)).isEqualTo(expectedProperties.get(index));
+        }
+      }
+
+      List<BatchResult> lateResults = new ArrayList<>();
+      while (lateResults.size() < callCount) {
+        lateResults.addAll(streams.get(2).read().getResultsList());
+      }
+      assertThat(lateResults).extracting(BatchResult::getId).doesNotHaveDuplicates();
+      assertThat(lateResults)
+          .extracting(result -> result.getGet().getProperties(0))
+          .containsOnly(expectedProperties.get(2));
     }
   }
 
