@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.EventLoop;
 import io.netty.channel.ManualIoEventLoop;
+import io.netty.util.concurrent.FastThreadLocal;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import io.raftgraph.engine.Engine;
 import io.raftgraph.engine.runtime.EngineLoop;
@@ -193,8 +194,23 @@ public final class ServerLoop extends FastThreadLocalThread {
         });
   }
 
+  /** Netty otherwise recycles no object on this thread, and shares its buffer pools under locks. */
+  @Override
+  @SuppressWarnings("deprecation") // Its replacement calls it.
+  public boolean willCleanupFastThreadLocals() {
+    return true;
+  }
+
   @Override
   public void run() {
+    try {
+      runCycles();
+    } finally {
+      FastThreadLocal.removeAll();
+    }
+  }
+
+  private void runCycles() {
     kernelThreadId = ThreadStat.readOwnThreadId();
     ThreadScheduling.bindToOneOf(index, loopCount);
     ThreadScheduling.setTimeSlice(TIME_SLICE_US);
