@@ -82,7 +82,10 @@ Two bodies with one id must meet before either is proposed, because a new leader
 
 The idea is that of the witnesses in CURP (Park and Ousterhout, NSDI 2019). A majority suffices here, because an id with two recovered bodies can go to neither.
 [The write path](../docs/internals/writes.md#starting-before-the-claims-commit) lists the invariants. The price: if both voters lose their memory before the claim reaches a disk, an unanswered
-write has run without a recorded claim until its retry. A write that is in flight when its home shard loses the majority could already go unchecked. `write.claim_votes: false` restores the old order.
+write has run without a recorded claim until its retry. A write that is in flight when its home shard loses the majority could already go unchecked.
+
+**The votes are off by default.** An independent tester (model) sent pairs of concurrent requests with one id while single nodes failed. With votes, both were refused in 55 of 129,409 pairs;
+release 0.3.0 never did that in 37,463. A default must not weaken a guarantee for 3 ms, so the default is the row "Only the new pacing" above.
 
 **The second commit stays.** An acknowledged edge must be visible to a majority of the target's replicas, which takes the same legs with or without their sync. [mirrors.md](mirrors.md) has the unsafe overlap.
 

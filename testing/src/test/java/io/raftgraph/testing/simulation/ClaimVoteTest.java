@@ -19,6 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The home shard's leader cannot replicate, but still votes. The deciding shard is healthy. */
 final class ClaimVoteTest {
+  private static final Map<String, String> WITH_VOTES = Map.of("write.claim_votes", "true");
   private static final int HOME_SHARD = 0;
   private static final String REQUEST_ID = findRequestId();
 
@@ -45,7 +46,7 @@ final class ClaimVoteTest {
   @ValueSource(ints = {0, 60_000})
   void idStaysClaimedAfterACrashOfItsLeaderAndCoordinator(int downtimeMs) {
     for (int seed = 1; seed <= 4; seed++) {
-      try (BlockingCluster cluster = new BlockingCluster(seed, Map.of())) {
+      try (BlockingCluster cluster = new BlockingCluster(seed, WITH_VOTES)) {
         int homeNode = cutHomeLeader(cluster);
         int shard = findShardLedElsewhere(cluster, homeNode);
         var _ = cluster.send(homeNode, createRequest(shard, "first"));
@@ -64,7 +65,7 @@ final class ClaimVoteTest {
   @ParameterizedTest
   @ValueSource(strings = {"a", "b", "c", "d", "e", "f"})
   void secondBodyThatAnotherWitnessHoldsIsRefused(String secondLabel) {
-    try (BlockingCluster cluster = new BlockingCluster(1, Map.of())) {
+    try (BlockingCluster cluster = new BlockingCluster(1, WITH_VOTES)) {
       int homeNode = cutHomeLeader(cluster);
       int shard = findShardLedElsewhere(cluster, homeNode);
       int firstWitness = homeNode % BlockingCluster.NODE_COUNT + 1;
@@ -88,7 +89,7 @@ final class ClaimVoteTest {
 
   @Test
   void deposedLeaderStartsNoWrite() {
-    try (BlockingCluster cluster = new BlockingCluster(1, Map.of())) {
+    try (BlockingCluster cluster = new BlockingCluster(1, WITH_VOTES)) {
       int homeNode = cutHomeLeader(cluster);
       int shard = findShardLedElsewhere(cluster, homeNode);
       cluster.resetConnections(homeNode);
