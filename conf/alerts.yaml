@@ -16,6 +16,12 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "At least half of the nodes are down or reach no majority"}
 
+      - alert: RebootedNodeWaiting
+        expr: raftgraph_replicas_confirmable > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} was rebooted, and {{ $value }} of its replicas wait for a node that is down"}
+
       - alert: WritesRefused
         expr: raftgraph_replicas_refusing_puts > 0
         for: 10s

@@ -27,16 +27,41 @@ public final class RaftNode {
 
   /** Announces the replica to its peers. Call it once, before any event. */
   public void start() {
-    roles.startIncarnation(state.isRecovering());
+    roles.startIncarnation(state.getRecoveryReason());
     notifier.notifyHost();
   }
 
   /** Reports that the state which the node started with may have been rolled back. */
   public void restartRecovery() {
     if (!notifier.isStopped()) {
-      roles.startIncarnation(true);
+      roles.startIncarnation(HardState.RecoveryReason.SUSPECT_DISK);
       notifier.notifyHost();
     }
+  }
+
+  /**
+   * Ends the recovery on an operator's word that the disk has lost nothing, if {@link
+   * #isConfirmable}, and returns whether it did. A false confirmation can lose committed entries.
+   */
+  public boolean confirmDisk() {
+    if (!isConfirmable()) {
+      return false;
+    }
+    roles.confirmDisk();
+    notifier.notifyHost();
+    return true;
+  }
+
+  /**
+   * Returns whether only a missing witness keeps the replica recovering, and enough voters have
+   * answered it.
+   */
+  public boolean isConfirmable() {
+    return !notifier.isStopped() && roles.recovery.isConfirmable();
+  }
+
+  public HardState.RecoveryReason getRecoveryReason() {
+    return state.getRecoveryReason();
   }
 
   /** Makes the node ignore all further events. */

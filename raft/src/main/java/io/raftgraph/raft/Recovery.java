@@ -1,5 +1,6 @@
 package io.raftgraph.raft;
 
+import io.raftgraph.raft.HardState.RecoveryReason;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -33,11 +34,11 @@ final class Recovery {
     return !state.isSuspended() && (state.isCurrent() || termQueryFinished);
   }
 
-  void startRecovery() {
+  void startRecovery(RecoveryReason reason) {
     replies.clear();
     termQueryFinished = false;
     onLeaderLost();
-    state.persistRecovering(true);
+    state.persistRecoveryReason(reason);
     sendQueries();
   }
 
@@ -97,9 +98,19 @@ final class Recovery {
         && (termQueryFinished || isConfirmedLearner(matchIndex));
   }
 
+  /**
+   * Returns whether an operator's confirmation of the disk may end the recovery. Half of the voters
+   * must have answered: their replies carry the witness generations that a reboot may have erased.
+   */
+  boolean isConfirmable() {
+    return state.getRecoveryReason() == RecoveryReason.MISSING_WITNESS
+        && !state.isSuspendedForRebuild()
+        && 2 * getAwaitedVoters().size() <= getRequiredVoters().size();
+  }
+
   void finishRecovery() {
     spendVote();
-    state.persistRecovering(false);
+    state.persistRecoveryReason(RecoveryReason.NONE);
   }
 
   /**

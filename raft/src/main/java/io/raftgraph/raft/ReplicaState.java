@@ -1,5 +1,6 @@
 package io.raftgraph.raft;
 
+import io.raftgraph.raft.HardState.RecoveryReason;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -41,7 +42,7 @@ final class ReplicaState {
       // Copied segments can be durable before the term that they carry.
       hardState =
           new HardState(
-              log.lastTerm(), Configuration.NO_NODE, hardState.recovering(), hardState.stage());
+              log.lastTerm(), Configuration.NO_NODE, hardState.recoveryReason(), hardState.stage());
     }
     renewIncarnation();
   }
@@ -60,11 +61,11 @@ final class ReplicaState {
   }
 
   boolean isCurrent() {
-    return !hardState.recovering() && !isSuspended();
+    return !hardState.isRecovering() && !isSuspended();
   }
 
   boolean isRecovering() {
-    return hardState.recovering();
+    return hardState.isRecovering();
   }
 
   /** Returns whether the replica takes no part in its group. It keeps its log. */
@@ -95,7 +96,7 @@ final class ReplicaState {
 
   /** Stores {@code term} and {@code stage} for the only voter of a rebuilt group. */
   void persistRebuildStage(long term, HardState.Stage stage) {
-    persistHardState(new HardState(term, nodeId, false, stage));
+    persistHardState(new HardState(term, nodeId, RecoveryReason.NONE, stage));
   }
 
   /**
@@ -124,13 +125,19 @@ final class ReplicaState {
   }
 
   void persistVote(long term, int votedFor) {
-    persistHardState(new HardState(term, votedFor, hardState.recovering(), hardState.stage()));
+    persistHardState(new HardState(term, votedFor, hardState.recoveryReason(), hardState.stage()));
   }
 
-  void persistRecovering(boolean recovering) {
+  RecoveryReason getRecoveryReason() {
+    return hardState.recoveryReason();
+  }
+
+  void persistRecoveryReason(RecoveryReason reason) {
     HardState.Stage stage =
-        isJoining() && !recovering ? HardState.Stage.ESTABLISHED : hardState.stage();
-    persistHardState(new HardState(term(), votedFor(), recovering, stage));
+        isJoining() && reason == RecoveryReason.NONE
+            ? HardState.Stage.ESTABLISHED
+            : hardState.stage();
+    persistHardState(new HardState(term(), votedFor(), reason, stage));
   }
 
   boolean isJoining() {
@@ -143,7 +150,7 @@ final class ReplicaState {
 
   void endFounding() {
     persistHardState(
-        new HardState(term(), votedFor(), hardState.recovering(), HardState.Stage.ESTABLISHED));
+        new HardState(term(), votedFor(), hardState.recoveryReason(), HardState.Stage.ESTABLISHED));
   }
 
   boolean isHardStateDurable() {

@@ -2,6 +2,7 @@ package io.raftgraph.raft;
 
 import static java.util.Objects.requireNonNull;
 
+import io.raftgraph.raft.HardState.RecoveryReason;
 import org.jspecify.annotations.Nullable;
 
 /** Owns the transitions between roles, and routes each event to the part that handles it. */
@@ -61,14 +62,14 @@ final class RoleMachine {
     return follower == null ? 0 : follower.replicatedIndex();
   }
 
-  /** Announces a new incarnation, and starts its recovery if {@code recovering}. */
-  void startIncarnation(boolean recovering) {
+  /** Announces a new incarnation, and starts its recovery unless {@code reason} is NONE. */
+  void startIncarnation(RecoveryReason reason) {
     clearRole();
     for (int nodeId : Membership.copyWithout(state.configuration().members(), state.nodeId)) {
       state.sendMessage(nodeId, new Message.Hello());
     }
-    if (recovering) {
-      recovery.startRecovery();
+    if (reason != RecoveryReason.NONE) {
+      recovery.startRecovery(reason);
     }
     if (state.configuration().voters().size() == 1) {
       startCampaign();
@@ -225,6 +226,15 @@ final class RoleMachine {
       leaderContactTimeNs = 0;
       election.startPreVote();
       completeTransitions();
+    }
+  }
+
+  void confirmDisk() {
+    recovery.finishRecovery();
+    if (follower != null) {
+      follower.requireReply();
+    } else {
+      startCampaign();
     }
   }
 

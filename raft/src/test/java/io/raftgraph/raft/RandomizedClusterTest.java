@@ -168,7 +168,7 @@ class RandomizedClusterTest {
 
     private void damageDisk(int nodeId) {
       if (damagedId != Configuration.NO_NODE
-          && cluster.disks.get(damagedId).hardState.recovering()) {
+          && cluster.disks.get(damagedId).hardState.isRecovering()) {
         return;
       }
       damagedId = nodeId;

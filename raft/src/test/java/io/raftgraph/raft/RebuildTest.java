@@ -60,7 +60,11 @@ class RebuildTest {
     for (int nodeId = 1; nodeId <= 2; nodeId++) {
       TestDisk partlyRepaired =
           new TestDisk(
-              new HardState(cluster.getNode(3).term(), nodeId, false, HardState.Stage.ESTABLISHED),
+              new HardState(
+                  cluster.getNode(3).term(),
+                  nodeId,
+                  HardState.RecoveryReason.NONE,
+                  HardState.Stage.ESTABLISHED),
               Configuration.EMPTY);
       partlyRepaired.appliedEntries.addAll(oldEntries);
       cluster.startReplica(nodeId, partlyRepaired);
@@ -101,7 +105,10 @@ class RebuildTest {
     TestCluster pair = TestCluster.startWithLeader(2);
     HardState joining =
         new HardState(
-            HistoryEpochs.getFirstTerm(3), Configuration.NO_NODE, true, HardState.Stage.JOINING);
+            HistoryEpochs.getFirstTerm(3),
+            Configuration.NO_NODE,
+            HardState.RecoveryReason.SUSPECT_DISK,
+            HardState.Stage.JOINING);
     for (int nodeId = 1; nodeId <= 2; nodeId++) {
       pair.disks.get(nodeId).hardState = joining;
       pair.restartReplica(nodeId);

@@ -167,7 +167,12 @@ final class TestReplica implements RaftHost {
   @Override
   public void onHistoryReplaced(long term) {
     historyReplaced = true;
-    HardState joining = new HardState(term, Configuration.NO_NODE, true, HardState.Stage.JOINING);
+    HardState joining =
+        new HardState(
+            term,
+            Configuration.NO_NODE,
+            HardState.RecoveryReason.SUSPECT_DISK,
+            HardState.Stage.JOINING);
     cluster.disks.put(nodeId, new TestDisk(joining, disk.initialConfiguration));
   }
 

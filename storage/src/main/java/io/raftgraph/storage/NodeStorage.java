@@ -188,7 +188,9 @@ public final class NodeStorage implements AutoCloseable {
     if (hasGap || (recovery.hasLostHistory() && requiresHistory)) {
       reportDataLoss(options, directory);
     }
-    if (hasGap || diskState != DiskState.CURRENT) {
+    if (!hasGap && diskState == DiskState.UNCONFIRMED) {
+      walState.markUnconfirmed();
+    } else if (hasGap || diskState != DiskState.CURRENT) {
       walState.markNotCurrent();
     }
     walState.advanceBase(end.index(), end.term());

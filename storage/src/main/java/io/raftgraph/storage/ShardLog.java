@@ -5,6 +5,7 @@ import io.raftgraph.storage.segment.LogEntry;
 import io.raftgraph.storage.segment.LogPosition;
 import io.raftgraph.storage.segment.SegmentLog;
 import io.raftgraph.storage.segment.SegmentRecovery;
+import io.raftgraph.storage.wal.ShardIntegrity;
 import io.raftgraph.storage.wal.WalAppender;
 import io.raftgraph.storage.wal.WalRecord;
 import java.util.List;
@@ -63,7 +64,12 @@ public final class ShardLog {
    * restarts until the next {@link #appendHardState}, which must then record it.
    */
   public boolean isCurrent() {
-    return walState.isCurrent();
+    return getIntegrity() == ShardIntegrity.CURRENT;
+  }
+
+  /** Like {@link #isCurrent}, with the reason. */
+  public ShardIntegrity getIntegrity() {
+    return walState.getIntegrity();
   }
 
   public List<LogEntry> getUncommittedEntries() {
@@ -81,7 +87,7 @@ public final class ShardLog {
 
   /** Appends {@code hardState} to the WAL and returns a position, like {@link #appendEntry}. */
   public long appendHardState(byte[] hardState) {
-    return append(new WalRecord.SetHardState(shard, hardState, true));
+    return append(new WalRecord.SetHardState(shard, hardState, ShardIntegrity.CURRENT));
   }
 
   /**
@@ -109,7 +115,7 @@ public final class ShardLog {
   public void markNotCurrent() {
     byte[] hardState = getHardState();
     if (hardState != null) {
-      append(new WalRecord.SetHardState(shard, hardState, false));
+      append(new WalRecord.SetHardState(shard, hardState, ShardIntegrity.SUSPECT));
     }
   }
 
@@ -119,7 +125,7 @@ public final class ShardLog {
     long position = append(new WalRecord.Clear(shard));
     return hardState == null
         ? position
-        : append(new WalRecord.SetHardState(shard, hardState, false));
+        : append(new WalRecord.SetHardState(shard, hardState, ShardIntegrity.SUSPECT));
   }
 
   /**

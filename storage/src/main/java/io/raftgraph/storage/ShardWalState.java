@@ -1,6 +1,7 @@
 package io.raftgraph.storage;
 
 import io.raftgraph.storage.segment.LogEntry;
+import io.raftgraph.storage.wal.ShardIntegrity;
 import io.raftgraph.storage.wal.WalRecord;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -17,7 +18,7 @@ final class ShardWalState {
 
   private final ArrayDeque<LogEntry> entries = new ArrayDeque<>();
   private byte @Nullable [] hardState;
-  private boolean current;
+  private ShardIntegrity integrity = ShardIntegrity.SUSPECT;
   private long baseIndex;
   private long baseTerm;
 
@@ -26,7 +27,7 @@ final class ShardWalState {
       case WalRecord.Append append -> append(append.entry());
       case WalRecord.SetHardState update -> {
         hardState = update.hardState();
-        current = update.isCurrent();
+        integrity = update.integrity();
       }
       case WalRecord.Reset reset -> {
         // Entries before a matching one stay: their segment may not have been synced yet.
@@ -36,7 +37,7 @@ final class ShardWalState {
       }
       case WalRecord.Clear _ -> {
         hardState = null;
-        current = false;
+        integrity = ShardIntegrity.SUSPECT;
         restartAt(0, 0);
       }
     }
@@ -97,7 +98,7 @@ final class ShardWalState {
   List<WalRecord> toRecords(int shard) {
     List<WalRecord> records = new ArrayList<>();
     if (hardState != null) {
-      records.add(new WalRecord.SetHardState(shard, hardState, current));
+      records.add(new WalRecord.SetHardState(shard, hardState, integrity));
     }
     records.add(new WalRecord.Reset(shard, baseIndex, baseTerm));
     entries.forEach(entry -> records.add(new WalRecord.Append(shard, entry)));
@@ -126,11 +127,18 @@ final class ShardWalState {
     return hardState;
   }
 
-  boolean isCurrent() {
-    return current;
+  ShardIntegrity getIntegrity() {
+    return integrity;
+  }
+
+  /** Records a missing witness, which must not replace an earlier finding. */
+  void markUnconfirmed() {
+    if (integrity == ShardIntegrity.CURRENT) {
+      integrity = ShardIntegrity.UNCONFIRMED;
+    }
   }
 
   void markNotCurrent() {
-    current = false;
+    integrity = ShardIntegrity.SUSPECT;
   }
 }

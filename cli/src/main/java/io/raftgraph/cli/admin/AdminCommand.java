@@ -3,6 +3,7 @@ package io.raftgraph.cli.admin;
 import io.raftgraph.cli.cluster.ArchiveClassesCommand;
 import io.raftgraph.cli.maintenance.TtlCommand;
 import io.raftgraph.cli.membership.AddNodeCommand;
+import io.raftgraph.cli.membership.ConfirmDiskCommand;
 import io.raftgraph.cli.membership.DrainCommand;
 import io.raftgraph.cli.membership.FinalizeCommand;
 import io.raftgraph.cli.membership.RebalanceCommand;
@@ -31,6 +32,7 @@ import picocli.CommandLine.Command;
       SafeToStopCommand.class,
       FinalizeCommand.class,
       RetentionCommand.class,
+      ConfirmDiskCommand.class,
       ForceLeaderCommand.class,
       CertificatesCommand.class,
       TokenCommand.class,

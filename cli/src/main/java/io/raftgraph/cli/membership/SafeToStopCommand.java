@@ -44,7 +44,7 @@ public final class SafeToStopCommand implements Callable<Integer> {
   }
 
   /** The group with the number {@code shardCount} is the metadata group. */
-  private static String describeGroups(List<Integer> groups, int shardCount) {
+  static String describeGroups(List<Integer> groups, int shardCount) {
     List<Integer> shards = groups.stream().filter(group -> group < shardCount).toList();
     if (shards.isEmpty()) {
       return "the metadata group";

@@ -42,7 +42,8 @@ final class Problems {
         shard ->
             shard.getLeader() == 0
                 && hasRole(shard, ReplicaStatus.Role.RECOVERING)
-                && !isBeingRebuilt(shard),
+                && !isBeingRebuilt(shard)
+                && !awaitsConfirmation(shard),
         "no leader, and a replica that was rebooted or lost data waits for all other replicas",
         "Restart the unreachable nodes. If they or most of the shard's disks are permanently lost, `raftgraph admin force-leader` rebuilds the shard from its best remaining replica, and loses the saved writes that this lacks.");
     addShardProblem(
@@ -61,6 +62,7 @@ final class Problems {
     }
     for (NodeStatus node : status.getNodesList()) {
       problems.addAll(node.getProblemsList());
+      findConfirmationProblem(status, node.getId()).ifPresent(problems::add);
       if (node.getRelayedPeersCount() > 0) {
         problems.add(
             createProblem(
@@ -135,6 +137,53 @@ final class Problems {
     return problems;
   }
 
+  /**
+   * Returns whether {@code group} lacks a voter and a leader, and confirmations would give it a
+   * majority.
+   */
+  private static boolean awaitsConfirmation(ShardStatus group) {
+    long voterCount =
+        group.getReplicasList().stream()
+            .filter(
+                replica ->
+                    replica.getConfirmable()
+                        || replica.getRole() == ReplicaStatus.Role.FOLLOWER
+                        || replica.getRole() == ReplicaStatus.Role.CANDIDATE)
+            .count();
+    return group.getLeader() == 0
+        && hasRole(group, ReplicaStatus.Role.UNREACHABLE)
+        && group.getReplicasList().stream().anyMatch(ReplicaStatus::getConfirmable)
+        && 2 * voterCount > group.getReplicasCount();
+  }
+
+  private static Optional<Problem> findConfirmationProblem(StatusResponse status, int nodeId) {
+    Predicate<ShardStatus> isAffected =
+        group ->
+            awaitsConfirmation(group)
+                && group.getReplicasList().stream()
+                    .anyMatch(replica -> replica.getNode() == nodeId && replica.getConfirmable());
+    List<Integer> shards =
+        status.getShardsList().stream().filter(isAffected).map(ShardStatus::getShard).toList();
+    String groups = describeGroups(shards, isAffected.test(status.getMetadataGroup()));
+    if (groups.isEmpty()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        createProblem(
+            Problem.Severity.CRITICAL,
+            "%s: no leader, because node %d was rebooted and waits for all other replicas."
+                .formatted(groups, nodeId),
+            "Restart the unreachable nodes. If they stay down, and the data directory of node %1$d was not restored, replaced or moved, `raftgraph admin confirm-disk --node %1$d` continues without them and loses nothing."
+                .formatted(nodeId)));
+  }
+
+  private static String describeGroups(List<Integer> shards, boolean includesMetadataGroup) {
+    if (shards.isEmpty()) {
+      return includesMetadataGroup ? "The metadata group" : "";
+    }
+    return describeShards(shards) + (includesMetadataGroup ? " and the metadata group" : "");
+  }
+
   private static Optional<Problem> findUpgradeProblem(StatusResponse status) {
     List<Integer> upgradedNodes =
         status.getNodesList().stream()
@@ -177,10 +226,7 @@ final class Problems {
               shard -> dependsOnRack(topology.getPlacement(shard).getNodesList(), nodeIds);
           List<Integer> shards =
               IntStream.range(0, topology.getShardCount()).filter(isAffected).boxed().toList();
-          String groups = shards.isEmpty() ? "" : describeShards(shards);
-          if (isAffected.test(topology.getMetadataShard())) {
-            groups += shards.isEmpty() ? "The metadata group" : " and the metadata group";
-          }
+          String groups = describeGroups(shards, isAffected.test(topology.getMetadataShard()));
           if (!groups.isEmpty() && nodesByRack.size() > 1) {
             problems.add(
                 createProblem(

@@ -197,6 +197,7 @@ public final class StatusService {
         .ifPresent(status::setTraversalIndex);
     return status
         .setReachable(true)
+        .setBootId(replicas.getStorage().getWal().getWitnessGeneration())
         .setFeatureLevel(topology.getFeatureLevel())
         .setMaxFeatureLevel(loop.getNode().getConfig().featureRange().max())
         .setClockErrorMs(clock.getWallClockErrorMs())
@@ -231,6 +232,7 @@ public final class StatusService {
             .setBackfilling(
                 needsBackfill.test(replica) || !replica.getLog().getCorruptRanges().isEmpty())
             .setRebuilding(replica.getRaft().isRebuilding())
+            .setConfirmable(replica.getRaft().isConfirmable())
             .setLagging(!replica.isLeader() && !replica.isCaughtUp(MAX_LAG_MS))
             .setFeatureLevel(replica.getState().getFeatureLevel())
             .setSnapshotIndex(replica.getAppliedState().getSnapshotId().index());

@@ -67,6 +67,7 @@ public final class NodeReplicas implements StorageHost, AutoCloseable {
 
       balancersByLoop.add(LeaderBalancer.install(loop, replicas, ramp));
       SystemValueCalls.install(loop, replicas);
+      DiskConfirmation.install(loop, replicasByLoop, storage.getWal()::getWitnessGeneration);
     }
     new WitnessCheck(node, storage, replicasByLoop).install();
     WalStallMonitor.install(node, storage.getWal());

@@ -68,7 +68,8 @@ final class ReplicaDeletion {
   }
 
   private void persistStage(int shard, long term, HardState.Stage stage, Runnable onDurable) {
-    HardState hardState = new HardState(term, Configuration.NO_NODE, true, stage);
+    HardState hardState =
+        new HardState(term, Configuration.NO_NODE, HardState.RecoveryReason.SUSPECT_DISK, stage);
     awaitDurable(storage.getShard(shard).appendHardState(hardState.encode()), onDurable);
   }
 

@@ -75,7 +75,12 @@ final class ReplicaRaftHost implements RaftHost {
     if (encoded == null) {
       return HardState.EMPTY_DISK;
     }
-    return log.isCurrent() ? HardState.decode(encoded) : HardState.decode(encoded).toRecovering();
+    HardState stored = HardState.decode(encoded);
+    return switch (log.getIntegrity()) {
+      case CURRENT -> stored;
+      case UNCONFIRMED -> stored.toUnconfirmed();
+      case SUSPECT -> stored.toRecovering();
+    };
   }
 
   /**

@@ -24,6 +24,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -143,6 +144,11 @@ public final class Replicas implements Topology.Listener {
   /** Returns whether a replica of this loop is being loaded or deleted. */
   public boolean isLoading() {
     return !busyShards.isEmpty();
+  }
+
+  /** Returns the assigned shards of this loop whose replicas are not open yet. */
+  IntStream listLoadingShards() {
+    return busyShards.stream().filter(this::isAssigned);
   }
 
   private void tick() {

@@ -45,6 +45,8 @@ import io.raftgraph.engine.wire.proto.SuspensionRequest;
 import io.raftgraph.engine.wire.proto.TimeReply;
 import io.raftgraph.engine.wire.proto.VoterRoutes;
 import io.raftgraph.protocol.v1.ClusterMap;
+import io.raftgraph.protocol.v1.ConfirmDiskRequest;
+import io.raftgraph.protocol.v1.ConfirmDiskResponse;
 import io.raftgraph.protocol.v1.LeaveGroupRequest;
 import io.raftgraph.protocol.v1.ListGroupsResponse;
 import io.raftgraph.protocol.v1.RecoveryPlan;
@@ -111,6 +113,7 @@ public enum MessageType {
   /** A replica that does not count redirects. */
   CHECK_VOTER(45, 1, protobuf(BarrierEntry.class), protobuf(VoterRoutes.class)),
   DISK_STALL(46, 1, fields("durationNs:varint"), Flag.UNPROBED),
+  CONFIRM_DISK(47, 1, protobuf(ConfirmDiskRequest.class), protobuf(ConfirmDiskResponse.class)),
 
   // Writes, mirrors and deletions: 50-69
 

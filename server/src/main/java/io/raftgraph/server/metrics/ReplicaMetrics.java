@@ -66,6 +66,12 @@ public final class ReplicaMetrics {
                 ? 1
                 : 0);
     registerSum("raftgraph.replicas.quiescent", replica -> replica.getRaft().isQuiescent() ? 1 : 0);
+    registerSum(
+        "raftgraph.replicas.confirmable",
+        replica ->
+            replica.getRaft().isConfirmable() && !replica.getRaft().getAwaitedVoters().isEmpty()
+                ? 1
+                : 0);
     registerSum("raftgraph.replica.lag.entries", Replica::getLagEntries);
     registerGauge(
         "raftgraph.retention.effective.seconds",

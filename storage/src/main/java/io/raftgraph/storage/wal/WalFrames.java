@@ -73,9 +73,9 @@ final class WalFrames {
           target.put(APPEND).putInt(shard).putLong(entry.index()).putLong(entry.term());
           target.put(entry.type()).putInt(entry.payload().length).put(entry.payload());
         }
-        case WalRecord.SetHardState(int shard, byte[] hardState, boolean isCurrent) -> {
+        case WalRecord.SetHardState(int shard, byte[] hardState, ShardIntegrity integrity) -> {
           target.put(SET_HARD_STATE).putInt(shard).putInt(hardState.length).put(hardState);
-          target.put((byte) (isCurrent ? 1 : 0));
+          target.put((byte) integrity.ordinal());
         }
         case WalRecord.Reset(int shard, long index, long term) ->
             target.put(RESET).putInt(shard).putLong(index).putLong(term);
@@ -138,7 +138,8 @@ final class WalFrames {
                     shard,
                     new LogEntry(body.getLong(), body.getLong(), body.get(), readBytes(body)));
             case SET_HARD_STATE ->
-                new WalRecord.SetHardState(shard, readBytes(body), body.get() != 0);
+                new WalRecord.SetHardState(
+                    shard, readBytes(body), ShardIntegrity.values()[body.get()]);
             case RESET -> new WalRecord.Reset(shard, body.getLong(), body.getLong());
             case CLEAR -> new WalRecord.Clear(shard);
             default -> throw new IllegalStateException("unknown WAL record kind " + kind);

@@ -9,8 +9,8 @@ public sealed interface WalRecord {
   /** Appends {@code entry}, replacing any entries at or after its index. */
   record Append(int shard, LogEntry entry) implements WalRecord {}
 
-  /** Replaces the hard state. {@code isCurrent} is false if the replica may have lost state. */
-  record SetHardState(int shard, byte[] hardState, boolean isCurrent) implements WalRecord {}
+  /** Replaces the hard state and the integrity. */
+  record SetHardState(int shard, byte[] hardState, ShardIntegrity integrity) implements WalRecord {}
 
   /**
    * States that the log is committed through the entry ({@code index}, {@code term}). Unless the

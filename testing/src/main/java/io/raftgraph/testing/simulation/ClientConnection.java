@@ -11,6 +11,8 @@ import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.RequestContext;
 import io.raftgraph.protocol.v1.ApplySchemaRequest;
 import io.raftgraph.protocol.v1.ApplySchemaResponse;
+import io.raftgraph.protocol.v1.ConfirmDiskRequest;
+import io.raftgraph.protocol.v1.ConfirmDiskResponse;
 import io.raftgraph.protocol.v1.EdgeTtl;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
@@ -191,6 +193,7 @@ final class ClientConnection extends ScheduledRequest implements RequestContext 
           case VerifyReplicasRequest _ -> VerifyReplicasResponse.parser();
           case JoinGroupRequest _ -> JoinGroupResponse.parser();
           case FinalizeUpgradeRequest _ -> FinalizeUpgradeResponse.parser();
+          case ConfirmDiskRequest _ -> ConfirmDiskResponse.parser();
           case SafeToStopRequest _ -> SafeToStopResponse.parser();
           default -> Empty.parser();
         };

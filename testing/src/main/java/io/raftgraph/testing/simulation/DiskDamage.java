@@ -97,19 +97,27 @@ final class DiskDamage {
     }
     SimulatedFileSystem.Image backup = backups.get(machine.nodeId);
     return backup != null
-        && replaceDisk(machine, downtimeNs, () -> machine.disk.restoreImage(backup));
+        && replaceDisk(
+            machine,
+            downtimeNs,
+            () -> {
+              machine.disk.restoreImage(backup);
+              cluster.confirmations.recordRollback(machine);
+            });
   }
 
   private void moveToOtherMachine(Machine machine, long downtimeNs) {
     cluster.crashNode(machine, downtimeNs);
     SimulatedFileSystem.Image disk = machine.disk.captureImage();
     SimulatedFileSystem.Image witness = machine.witnessDisk.captureImage();
+    cluster.confirmations.recordMove(machine);
     machine.witnessDisk.wipe();
     formerMachines.put(
         machine.nodeId,
         () -> {
           machine.disk.restoreImage(disk);
           machine.witnessDisk.restoreImage(witness);
+          cluster.confirmations.recordRollback(machine);
           cluster.coverage.increment("witness.stale");
         });
   }

@@ -9,6 +9,8 @@ enum Fault {
   /** Unsynced data is lost or torn, the witness is lost, and connections go silent. */
   POWER_LOSS,
   CLUSTER_POWER_LOSS,
+  /** See {@link DiskConfirmations#rebootBesideDeadNode}. */
+  CONFIRMED_REBOOT,
   FAILED_FSYNC,
   FULL_DISK,
   /**

@@ -131,6 +131,8 @@ final class FaultInjector {
           cluster
               .getMachines()
               .forEach(each -> cluster.cutPower(each, random.nextLong(durationNs)));
+      case CONFIRMED_REBOOT ->
+          cluster.confirmations.rebootBesideDeadNode(machine, healed ? 0 : 2 * durationNs);
       case FULL_DISK -> {
         machine.disk.setCapacityBytes(machine.disk.getUsedBytes() + random.nextInt(4096));
         undoAfter(

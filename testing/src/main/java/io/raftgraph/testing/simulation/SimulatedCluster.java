@@ -39,6 +39,7 @@ final class SimulatedCluster implements AutoCloseable {
   final LogCopies logCopies;
 
   final FormatChecker formatChecker = new FormatChecker(this);
+  final DiskConfirmations confirmations = new DiskConfirmations(this);
 
   /** The highest feature level that a node has had in its map. */
   int highestFeatureLevel;

@@ -92,8 +92,10 @@ final class SimulatedProcess implements Platform {
     runOnNode(
         () -> {
           engine = factory.get();
+          cluster.confirmations.recordStart(machine, getEngine().getStorage().getDiskState());
           for (EngineLoop loop : getLoops()) {
             getEngine().getReplicas(loop).addListener(cluster.observer);
+            getEngine().getReplicas(loop).addListener(cluster.confirmations);
             // A scripted test may store any system value.
             if (!cluster.profile.faults().isEmpty()) {
               getEngine().getReplicas(loop).addListener(cluster.formatChecker);

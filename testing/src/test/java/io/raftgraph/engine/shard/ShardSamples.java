@@ -49,8 +49,11 @@ public final class ShardSamples {
     samples.add("Configuration", Samples.CONFIGURATION.encode());
     samples.add("Configuration joint", joint.encode());
     for (HardState.Stage stage : HardState.Stage.values()) {
-      samples.add("HardState " + stage, new HardState(201, 2, true, stage).encode());
+      samples.add(
+          "HardState " + stage,
+          new HardState(201, 2, HardState.RecoveryReason.SUSPECT_DISK, stage).encode());
     }
+    samples.add("HardState MISSING_WITNESS", HardState.NEW_GROUP.toUnconfirmed().encode());
     samples.add(
         "SystemValueCalls",
         output ->

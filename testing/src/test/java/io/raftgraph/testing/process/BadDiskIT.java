@@ -61,6 +61,30 @@ class BadDiskIT {
   }
 
   @Test
+  void confirmDiskRevivesAShardWithOneDeadAndOneRebootedReplica() {
+    try (RepairFixture fixture = new RepairFixture(directory)) {
+      TestCluster cluster = fixture.cluster;
+      cluster.killNodes(1);
+      fixture.writeVertices(8);
+      cluster.killNodes(2, 3);
+      cluster.getDisk(2).deleteWitness();
+      cluster.startNodes(1, 2);
+      waitUntil(
+          "status names the command",
+          () -> cluster.runCommand("status").output().contains("admin confirm-disk --node 2"));
+      assertThat(cluster.sendPost(1, "/v1/write", PUT_REQUEST).body()).contains("NO_QUORUM");
+
+      CommandResult result = cluster.runCommand("admin", "confirm-disk", "--node", "2");
+      assertThat(result.output()).contains("Confirmed:", "metadata group");
+      assertThat(result.exitCode()).isZero();
+      assertThat(cluster.getClient().get(RepairFixture.createVertexId(7)).getFound()).isTrue();
+      fixture.writeVertices(4);
+      cluster.startNodes(3);
+      fixture.assertAllReplicasHoldAllWrites();
+    }
+  }
+
+  @Test
   void restoredMajorityIsNotConfirmedByTheWitnessesOfAnEarlierConfiguration() {
     try (RepairFixture fixture = new RepairFixture(directory)) {
       TestCluster cluster = fixture.cluster;

@@ -52,6 +52,7 @@ class SimulationTest {
             "fault.in_idle_cluster",
             "group.acknowledged",
             "group.created_again",
+            "confirmation.confirmed",
             "group.delete_refused",
             "index.compared_rows",
             "index.keys_covered",
