@@ -88,7 +88,7 @@ class SchemaIT {
   void httpUsesTheFormOfTheFileAndStrictModeCoversQueries() {
     String schema =
         """
-        {"strict":true,"vertices":{"account":{"properties":{}}},"edges":{"paid":{"properties":{"amount":"integer"}}}}""";
+        {"strict":true,"vertices":{"account":{"properties":{}}},"edges":{"paid":{"properties":{"amount":"integer"},"window_aggregates":[]}}}""";
     assertThat(cluster.sendPost(1, "/v1/apply_schema", "{\"schema\":" + schema + "}").statusCode())
         .isEqualTo(200);
 
@@ -147,8 +147,8 @@ class SchemaIT {
       textBlock =
           """
           vertices: {account: {indexes: [email]}} | /vertices/account/indexes is an unknown field
-          edges: {paid: {window_aggregates: [amount]}} | /edges/paid/window_aggregates is an unknown field
-          traversal_index: {} | /traversal_index is an unknown field
+          edges: {paid: {aggregates: [amount]}} | /edges/paid/aggregates is an unknown field
+          traversal_index: {labels: []} | /traversal_index/labels is an unknown field
           edges: {paid: {properties: {amount: int}}} | property 'amount' of edge label 'paid' has the unknown type 'int'
           edges: {paid: {properties: {amount: }}} | has the unknown type ''
           edges: {paid: {}, paid: {}} | Duplicate field 'paid'
