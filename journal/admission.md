@@ -39,6 +39,32 @@ from a temporary generator that checked no answers. That cluster met the limits 
 
 The gains of ranks and of the deferred class were not isolated.
 
+## On `box`
+
+Single runs of `bench payments --profile box --variant production --scale 0.005 --warm-up 30s` at `5295a903`, with the index, measured for 24 to 45 s. None had a violation.
+
+| Scenario, payments/s | Steal | Result | Target |
+|---|--:|---|---|
+| `import`, 15,000 | 0.9% | Live p99 1.14 times. The import of 300,000 edges had not ended after 21 s, when the load did | Met |
+| `snapshot`, 15,000 | 0.0% | 1.88 times. Write p99 was 69 ms in the first second and 22 to 35 ms later, against 18 to 26 | **Missed** |
+| `overload`, 18,000 and 54,000 | 5.1% | No election. 20,200 checks and 51,300 writes a second succeeded, but only 3,200 and 1,400 in time. Not normal 9 s later | **Missed**, except for elections |
+| `cpu-steal`, 12,000 | 1.5% | No election, and about 55% of the checks were timely. Write p50 was 47 ms. All checks were timely 2 s after its end | **Missed** |
+| `rack-restart`, 20,000 | 2.1% | 92.4% of the checks were timely; before the kill about 96% | |
+| The same with `admission.target_latency=10s` | 3.3% | 79.4%; before the kill 100% | |
+
+`bench reconnect --rate 30000 --operations PUT_VERTEX`, at `1e0bc2c4` with a least share of an eighth, had a ratio of 1.23. It resumed only after 2.3 s, and had not caught up
+after 6 s. The least share is now a quarter, which was not measured.
+
+What is known of the misses:
+
+- In `overload` the generator was saturated: it used 6.9 of 8 cores and sent 29 ms late at the median, and 1.6 s at p99. So most of its requests were late before they left.
+- Writes were hardly shed there. The likely cause is the least window, which allows 1,850 requests per second and loop at any latency, or 44,000 in this cluster. The turns of reads and writes
+  also apply only within a loop, and with an index the two mostly arrive at different nodes. The same floor would explain the latency in `cpu-steal`. Neither was confirmed.
+- The first second of `snapshot` was not traced. The share starts at its maximum on a calm node, and needs 125 ms to fall.
+
+Next: lower or remove the floor, now that `Throughput` guards the peak, and repeat `overload` with a generator on another machine.
+`add-nodes`, `index-build` and `index-loss` were not run.
+
 ## Slow nodes
 
 In the simulator, 4 ms of delay that visited each of seven nodes for a second caused 17 elections in the third and fourth round, and 3 with a threshold that rises with the
