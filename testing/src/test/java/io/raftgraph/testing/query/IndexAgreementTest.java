@@ -126,6 +126,45 @@ final class IndexAgreementTest {
     assertThat(indexAnswerCount).isGreaterThan(readCount * 3 / 4);
   }
 
+  @ParameterizedTest(name = "seed {0}, {1}, slices of {2} edges")
+  @MethodSource("listCases")
+  void bothPathsAgreeAtTheLimitOfTheEdgeBudget(long seed, Schema schema, int sliceEdgeCount) {
+    RandomRequests random = new RandomRequests(seed, true);
+    Map<String, String> settings =
+        Map.of("query.forward_to_index", "false", "query.slice_edges", "" + sliceEdgeCount);
+    try (IndexedCluster indexed = new IndexedCluster(settings)) {
+      writeElements(indexed.cluster, random);
+      writeElements(indexed.cluster, random);
+      indexed.applySchema(schema);
+      indexed.awaitReady();
+      for (int read = 0; read < READS_PER_ROUND; read++) {
+        compareAtBudgetLimit(
+            indexed.cluster,
+            new RandomTraversals(random).createTraversal(),
+            TraverseResponse.parser());
+        compareAtBudgetLimit(
+            indexed.cluster, random.createPathSearch(), FindPathsResponse.parser());
+        compareAtBudgetLimit(
+            indexed.cluster, random.createShortestPathSearch(), FindPathsResponse.parser());
+        compareAtBudgetLimit(
+            indexed.cluster, random.createSubgraphRequest(), SubgraphResponse.parser());
+      }
+    }
+    assertThat(errorCount).isGreaterThan(readCount / 4);
+  }
+
+  /** Compares with a budget of exactly the edges that the shards examine, and with one less. */
+  private void compareAtBudgetLimit(
+      BlockingCluster cluster, Message request, Parser<? extends Message> parser) {
+    Message response = callNode(cluster, SHARD_NODE, request, parser, false);
+    var examinedField = response.getDescriptorForType().findFieldByName("edges_examined");
+    long examinedCount = examinedField == null ? 0 : (Long) response.getField(examinedField);
+    var budgetField = request.getDescriptorForType().findFieldByName("max_edges_examined");
+    for (long budget = Math.max(1, examinedCount - 1); budget <= examinedCount; budget++) {
+      compareResponses(cluster, request.toBuilder().setField(budgetField, budget).build(), parser);
+    }
+  }
+
   private static Mutation createPut(GetRequest.EdgeId id, RandomRequests random) {
     PutEdge.Builder put =
         PutEdge.newBuilder()
