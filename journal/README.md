@@ -17,6 +17,7 @@ Every figure below is from its entry, which has the machine, the load and the no
 | [fence-and-rebuild](fence-and-rebuild.md) | How to recover from a lost majority? | Fence the old history, and rebuild each lost shard before it has a leader | Removes both races of the override; the command takes 21 to 39 s for 6M edges |
 | [override](override.md) | How does a forced leader keep two histories apart? | Four rules on epochs. **Replaced** by [fence-and-rebuild](fence-and-rebuild.md) | Not measured |
 | [bookmarks-after-override](bookmarks-after-override.md) | What does a bookmark mean after `force-leader`? | The epoch forms its high bits. Its override was **replaced** by [fence-and-rebuild](fence-and-rebuild.md) | Not measured |
+| [confirm-disk](confirm-disk.md) | How does a shard with one dead and one rebooted voter resume? | An operator confirms the disk, if only its witness is missing | Not measured |
 | [rolling-upgrades](rolling-upgrades.md) | How do two releases share a cluster? | A feature level in the map, which each group logs; pinned formats | None of 50,774 operations failed through ten restarts |
 
 ## Failover and slow nodes
@@ -28,6 +29,7 @@ Every figure below is from its entry, which has the machine, the load and the no
 | [silent-failure-and-tls](silent-failure-and-tls.md) | What do a silent failure and TLS cost? | BoringSSL in the server | Its gain is not measured. The outage is 170 to 187 ms at 1,000 payments/s |
 | [peer-health](peer-health.md) | How does leadership leave a slow node? | Probes compare each node with the median peer | Timely checks from 68.9% to 84.4% on 30 machines, one run each |
 | [hedged-reads](hedged-reads.md) | When is a slow read repeated? | After 1.5 times the median, for at most one read in 20 | In a model, late checks from 0.9-1.6% to 0.003-0.6%; not measured alone in the database |
+| [suspension](suspension.md) | Must one full follower refuse the puts of its shards? | No: it suspends its replicas, under a lease from their leaders | Failed edge writes from 74% to 0 of 500 |
 | [placement](placement.md) | Would copysets or one leader rack help? | No: replicas stay scattered, and leaders spread | None. Copysets could save 6 ms per write, and one rack a tenth of the CPU |
 
 ## Writes
@@ -97,6 +99,7 @@ Every figure below is from its entry, which has the machine, the load and the no
 |---|---|---|---|
 | [traversal-index](traversal-index.md) | How does one node's copy of all shards answer leader reads? | Quorum rounds, in which two followers cover the vertices that no pending entry changes | Simulated p99 from 65.4 to 6.0 ms during a pause of 80 ms |
 | [index-store](index-store.md) | How is the index stored? | Copy-on-write parts with packed keys | 10.77 GB for 336M halves; the targets for reads and changes are missed |
+| [index-queries](index-queries.md) | How does each kind of read run on the index? | Synchronous plans on dense ids; a run that cannot finish starts again on the shards | Three hops from 325 to 124 µs of server CPU, in one noisy run; a get gains nothing |
 | [compact-checks](compact-checks.md) | How does a check take fewer packets and bytes? | One `MultiRead` to an index node, with a compact response | From 6,379 to 2,957 bytes; no gain in CPU |
 
 ## Change streams and consumer groups
@@ -136,6 +139,7 @@ Every figure below is from its entry, which has the machine, the load and the no
 | [fleet-latency](fleet-latency.md) | Where does a check's time go on 30 machines? | Answer a call on its receiving loop, in the same cycle; pace frames | Late checks from 15-18% to 0.9-1.4% |
 | [overload](overload.md) | How does a cluster survive retries and a cold start? | Paced retries. Its admission was **replaced** by [admission](admission.md) | Recovery from a power loss from 40-44 to 31-32 s |
 | [admission](admission.md) | What decides whether a request starts? | One window per node, which shrinks when loop delay and latency are both high | 4,900 timely checks per second at 15,000 offered, against 2,750 with a window per loop |
+| [load-visibility](load-visibility.md) | How do operators see and stop the cause of load? | A list of reads per loop, counters by principal, and bounded samples of vertices | None in speed: it costs 56 to 65 ns per read |
 | [background-scheduler](background-scheduler.md) | How does background work share a node? | One queue class, with a rate per use and priorities | Not measured |
 | [connection-limits](connection-limits.md) | What bounds connections without a token? | Caps from the descriptor limit and the heap, and a memory estimate for each | Not measured |
 

@@ -1,5 +1,6 @@
 package io.raftgraph.engine;
 
+import io.raftgraph.engine.activity.ActivityService;
 import io.raftgraph.engine.admission.AdmissionSettings;
 import io.raftgraph.engine.admission.BackgroundShare;
 import io.raftgraph.engine.admission.RequestScheduler;
@@ -63,6 +64,7 @@ public final class Engine implements AutoCloseable {
               ShardSettings.SETTINGS,
               AdmissionSettings.SETTINGS,
               Queries.SETTINGS,
+              ActivityService.SETTINGS,
               Writes.SETTINGS,
               EdgeExpiry.SETTINGS,
               Schemas.SETTINGS,
@@ -106,6 +108,7 @@ public final class Engine implements AutoCloseable {
     clock = ClusterClock.install(node, isNewCluster);
     controlPlane = new ControlPlane(node, replicas, clock, image, RetentionFloor::needsBackfill);
     DiskSpace diskSpace = new DiskSpace(node, replicas.getStorage());
+    ActivityService activity = new ActivityService(node);
     MemoryLimit memoryLimit = new MemoryLimit(node);
     List<RetentionService> retentionByLoop =
         RetentionService.install(
@@ -132,12 +135,20 @@ public final class Engine implements AutoCloseable {
     for (EngineLoop loop : node.getLoops()) {
       Replicas loopReplicas = replicas.get(loop);
       Mirrors mirrors = new Mirrors(loop, loopReplicas);
-      Writes.install(loop, loopReplicas, clock, mirrors, getCapacity.apply(loop), memoryLimit);
+      Writes.install(
+          loop,
+          loopReplicas,
+          clock,
+          mirrors,
+          getCapacity.apply(loop),
+          memoryLimit,
+          activity.getLoad(loop));
       EdgeExpiry.install(loop, loopReplicas, clock, controlPlane.getStore(loop), mirrors);
       RestoreStates.install(loop);
       ImportBatches.install(loop);
       EdgeSearchPage.install(loop, loopReplicas);
       schemas.install(loop, loopReplicas, mirrors);
+      activity.install(loop);
       Verification.install(loop, loopReplicas, mirrors);
       MembershipService.install(loop, loopReplicas, controlPlane, getCapacity.apply(loop));
       UpgradeService.install(loop, loopReplicas, controlPlane.getStatusService(loop));

@@ -95,6 +95,7 @@ public final class GrpcErrors {
       case REQUEST_ID_REUSED -> Status.ALREADY_EXISTS;
       case UNAUTHENTICATED -> Status.UNAUTHENTICATED;
       case PERMISSION_DENIED -> Status.PERMISSION_DENIED;
+      case CANCELLED -> Status.CANCELLED;
       case INTERNAL -> Status.INTERNAL;
       case NO_QUORUM, UNAVAILABLE, REPLICA_TOO_STALE -> Status.UNAVAILABLE;
       case OVERLOADED, STORAGE_FULL -> Status.RESOURCE_EXHAUSTED;

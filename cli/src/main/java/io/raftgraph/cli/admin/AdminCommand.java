@@ -1,5 +1,7 @@
 package io.raftgraph.cli.admin;
 
+import io.raftgraph.cli.activity.LoadReportCommand;
+import io.raftgraph.cli.activity.ReadsCommand;
 import io.raftgraph.cli.cluster.ArchiveClassesCommand;
 import io.raftgraph.cli.maintenance.TtlCommand;
 import io.raftgraph.cli.membership.AddNodeCommand;
@@ -33,6 +35,8 @@ import picocli.CommandLine.Command;
       FinalizeCommand.class,
       RetentionCommand.class,
       ConfirmDiskCommand.class,
+      ReadsCommand.class,
+      LoadReportCommand.class,
       ForceLeaderCommand.class,
       CertificatesCommand.class,
       TokenCommand.class,

@@ -1,9 +1,11 @@
 package io.raftgraph.engine.runtime;
 
 import com.google.protobuf.MessageLite;
+import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
+import java.util.List;
 
 /** One client request in progress. It is completed exactly once, on the loop that handles it. */
 public interface RequestContext {
@@ -36,6 +38,12 @@ public interface RequestContext {
    * node.
    */
   default void attributeTime(RequestStage stage, long durationNs) {}
+
+  /** For operators: the read starts at {@code encodedIds}, which never change afterwards. */
+  default void setStartIds(List<Slice> encodedIds) {}
+
+  /** For operators: the read has examined {@code count} more edges. */
+  default void countExaminedEdges(long count) {}
 
   /** Completes the request with an encoded response, which is copied. */
   void respond(byte[] encodedResponse, int offset, int length);

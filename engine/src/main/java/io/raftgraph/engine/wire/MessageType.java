@@ -44,11 +44,17 @@ import io.raftgraph.engine.wire.proto.SuspensionConsent;
 import io.raftgraph.engine.wire.proto.SuspensionRequest;
 import io.raftgraph.engine.wire.proto.TimeReply;
 import io.raftgraph.engine.wire.proto.VoterRoutes;
+import io.raftgraph.protocol.v1.CancelReadsRequest;
+import io.raftgraph.protocol.v1.CancelReadsResponse;
 import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.protocol.v1.ConfirmDiskRequest;
 import io.raftgraph.protocol.v1.ConfirmDiskResponse;
+import io.raftgraph.protocol.v1.GetLoadRequest;
+import io.raftgraph.protocol.v1.GetLoadResponse;
 import io.raftgraph.protocol.v1.LeaveGroupRequest;
 import io.raftgraph.protocol.v1.ListGroupsResponse;
+import io.raftgraph.protocol.v1.ListReadsRequest;
+import io.raftgraph.protocol.v1.ListReadsResponse;
 import io.raftgraph.protocol.v1.RecoveryPlan;
 import io.raftgraph.protocol.v1.ReplicaDigest;
 import io.raftgraph.protocol.v1.SearchEdgesRequest;
@@ -270,6 +276,12 @@ public enum MessageType {
   INDEX_STATE(214, 1, fields("isReady:boolean"), Flag.UNPROBED),
   /** The reply is a {@code TraversalIndexStatus.State}. */
   GET_INDEX_STATE(215, 1, fields("layoutFingerprint:long"), fields("stateNumber:varint")),
+
+  // Running reads and load: 230-239
+
+  LIST_READS(230, 1, protobuf(ListReadsRequest.class), protobuf(ListReadsResponse.class)),
+  CANCEL_READS(231, 1, protobuf(CancelReadsRequest.class), protobuf(CancelReadsResponse.class)),
+  GET_LOAD(232, 1, protobuf(GetLoadRequest.class), protobuf(GetLoadResponse.class)),
   ;
 
   private enum Flag {

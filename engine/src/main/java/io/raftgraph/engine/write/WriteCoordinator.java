@@ -1,6 +1,7 @@
 package io.raftgraph.engine.write;
 
 import io.micrometer.core.instrument.Counter;
+import io.raftgraph.engine.activity.RecentLoad;
 import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.engine.query.request.FilterValidator;
 import io.raftgraph.engine.retention.ClusterCapacity;
@@ -49,11 +50,17 @@ final class WriteCoordinator {
   private final @Nullable ShardPart[] partsByShard;
 
   private final ClusterCapacity capacity;
+  private final RecentLoad load;
 
   private long inFlightBytes;
 
   WriteCoordinator(
-      EngineLoop loop, ClusterClock clock, DeduplicationWindow window, ClusterCapacity capacity) {
+      EngineLoop loop,
+      ClusterClock clock,
+      DeduplicationWindow window,
+      ClusterCapacity capacity,
+      RecentLoad load) {
+    this.load = load;
     this.window = window;
     this.capacity = capacity;
     this.loop = loop;
@@ -87,6 +94,7 @@ final class WriteCoordinator {
 
     inFlightBytes += operation.getByteCount() + REQUEST_OVERHEAD_BYTES;
     mutationCounter.increment(request.mutationCount);
+    load.countWrite(context.getPrincipal(), request.mutationCount);
     RequestIdentity identity = new RequestIdentity(key, bodyHash, loop.getRandom().nextInt());
     long timeoutNs = TimeUnit.MILLISECONDS.toNanos(timeoutMs);
     operation.setWriter(request.writerId, request.writerEpoch);
@@ -167,6 +175,7 @@ final class WriteCoordinator {
         // An erasure's acknowledgement promises that no query returns the data.
         awaitsInHalves |=
             !mutation.isPut() && (!mutation.isEdge() || mutation.cause == Change.Cause.ERASURE);
+        load.sampleMutation(mutation);
         operation.assignMutation(index, part);
         part.addMutation(mutation, encodedMutation);
         bodyHash = 31 * bodyHash + encodedMutation.hashCode();

@@ -1,5 +1,6 @@
 package io.raftgraph.engine.write;
 
+import io.raftgraph.engine.activity.RecentLoad;
 import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.engine.lifecycle.Deletions;
 import io.raftgraph.engine.mirror.Mirrors;
@@ -79,7 +80,8 @@ public final class Writes {
       ClusterClock clock,
       Mirrors mirrors,
       ClusterCapacity capacity,
-      MemoryLimit memoryLimit) {
+      MemoryLimit memoryLimit,
+      RecentLoad load) {
     EntryCompression.loadLibrary();
     long maxOutboxBytes = loop.getSettings().get(OUTBOX_SIZE);
     Deletions deletions =
@@ -91,7 +93,7 @@ public final class Writes {
                     leader, mirrors.getSender(leader), targets, maxOutboxBytes));
     DeduplicationWindow window =
         new DeduplicationWindow(clock, loop.getSettings().get(DEDUPLICATION_WINDOW));
-    WriteCoordinator coordinator = new WriteCoordinator(loop, clock, window, capacity);
+    WriteCoordinator coordinator = new WriteCoordinator(loop, clock, window, capacity, load);
     loop.getEndpoints()
         .registerEncoded(
             WriteRequest.class,

@@ -47,7 +47,7 @@ public final class HttpResponses {
     return switch (code) {
       case INVALID_ARGUMENT, TOKEN_INVALID -> HttpResponseStatus.BAD_REQUEST;
       case LIMIT_EXCEEDED -> HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE;
-      case CONDITION_FAILED, REQUEST_ID_REUSED, TOKEN_HISTORY_MISMATCH, FENCED ->
+      case CONDITION_FAILED, REQUEST_ID_REUSED, TOKEN_HISTORY_MISMATCH, FENCED, CANCELLED ->
           HttpResponseStatus.CONFLICT;
       case UNAUTHENTICATED -> HttpResponseStatus.UNAUTHORIZED;
       case PERMISSION_DENIED -> HttpResponseStatus.FORBIDDEN;

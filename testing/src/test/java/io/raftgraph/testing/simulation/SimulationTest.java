@@ -25,6 +25,9 @@ class SimulationTest {
           MessageType.LOSS_REPORT,
           MessageType.START_PLAN,
           MessageType.SET_GROUP_FILTER,
+          MessageType.LIST_READS,
+          MessageType.CANCEL_READS,
+          MessageType.GET_LOAD,
           MessageType.GET_CREDENTIAL_DIGEST,
           MessageType.SEARCH_EDGES);
 

@@ -2,6 +2,7 @@ package io.raftgraph.engine.query.execution;
 
 import io.raftgraph.engine.query.buffer.SliceTable;
 import io.raftgraph.engine.query.limit.LargeReadAdmission;
+import io.raftgraph.engine.runtime.RequestContext;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.wire.WireWriter;
@@ -14,6 +15,7 @@ public final class QueryBudget {
   private static final String ADVICE = "; add a limit, a window or max_degree, or page the edges";
 
   private final QueryResources resources;
+  private final RequestContext context;
   private final long maxEdgeCount;
 
   private final List<SliceTable> tables = new ArrayList<>(2);
@@ -24,7 +26,8 @@ public final class QueryBudget {
   private long otherBytes;
   private long reservedBytes;
 
-  QueryBudget(QueryResources resources, long maxEdgeCount) {
+  QueryBudget(QueryResources resources, RequestContext context, long maxEdgeCount) {
+    this.context = context;
     this.resources = resources;
     this.maxEdgeCount = maxEdgeCount;
   }
@@ -118,6 +121,7 @@ public final class QueryBudget {
 
   public void addExaminedEdges(long count) {
     edgeCount += count;
+    context.countExaminedEdges(count);
     if (edgeCount > maxEdgeCount) {
       throw createEdgeLimitError();
     }

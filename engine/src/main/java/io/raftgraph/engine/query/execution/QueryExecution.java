@@ -90,7 +90,7 @@ public final class QueryExecution {
     this.bookmark = options.decodeBookmark(resources.loop.getTopology());
     this.deadlineNs = deadlineNs;
     this.lastRunNs = deadlineNs - resources.getTimeoutNs(options);
-    this.budget = new QueryBudget(resources, resources.getMaxEdgeCount(options));
+    this.budget = new QueryBudget(resources, context, resources.getMaxEdgeCount(options));
     this.start = start;
     this.profiler = options.profile() ? new QueryProfiler(resources.loop) : null;
   }

@@ -178,6 +178,7 @@ final class IndexReadRunner {
     }
     if (remainder == null) {
       counters.countAnswer();
+      read.context().countExaminedEdges(current.getBudget().getExaminedEdgeCount());
       read.respond(
           current.getResponse().array(),
           0,

@@ -58,6 +58,7 @@ public final class ReadDispatcher {
    * request} is its encoding, which is used only during this call.
    */
   public void startRead(PlannedRead read, int typeNumber, Slice request) {
+    read.context().setStartIds(read.startIds());
     TraversalIndex index = indexReads.getIndex();
     if (index == null) {
       if (indexNodes.getOwnStatus() != null && indexNodes.getDeclaration() != null) {

@@ -44,7 +44,7 @@ public final class WorkBudget {
     }
   }
 
-  long getExaminedEdgeCount() {
+  public long getExaminedEdgeCount() {
     return examinedEdgeCount;
   }
 }
