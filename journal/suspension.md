@@ -27,6 +27,10 @@ The replica stays open, so it frees only its delta, by a checkpoint of its own. 
 | A node that was full of expired segments or abandoned snapshots stayed suspended, because it no longer heard of their expiry | `SnapshotReleaseTest`, `EarlyDeletionTest` | Its disk still counts for retention, and each consent names what the shard retains |
 | Puts went on while a disk was at its reserve, so retention ended snapshots that were being read (3 of 300) | `ExpiryChecker` | Only a disk that has refused puts for 3 s does that |
 
+On real processes under CPU contention, `bench payments --scenario full-disk` then showed 274 failed writes of 3,300. The restarted node refused puts while it was still
+loading its replicas, and each time that it wrongly took a peer for down, it resumed and refused them again. Replicas that are not open now refuse nothing, and a
+suspension is reported for 1 s beyond its lease.
+
 A suspended replica counts as having no spare space. With its real space, writes that it does not store would shrink the log of the others.
 
 ## Limits

@@ -7,6 +7,7 @@ import io.raftgraph.bench.payments.Profile;
 import io.raftgraph.bench.payments.Scenario;
 import io.raftgraph.bench.payments.SessionOptions;
 import io.raftgraph.bench.scenario.CpuShortage;
+import io.raftgraph.bench.scenario.FullDisk;
 import io.raftgraph.bench.scenario.IndexBuild;
 import io.raftgraph.bench.scenario.IndexNodeLoss;
 import io.raftgraph.bench.scenario.LiveImport;
@@ -32,7 +33,7 @@ final class ScenarioOptions {
       names = "--scenario",
       paramLabel = "NAME",
       description =
-          "rack-restart, steady, slow-node, overload, import, snapshot, add-nodes, index-build, index-loss or cpu-steal. Default: rack-restart, or steady with --address.")
+          "rack-restart, steady, slow-node, overload, import, snapshot, add-nodes, index-build, index-loss, full-disk or cpu-steal. Default: rack-restart, or steady with --address.")
   @Nullable String name;
 
   @Option(
@@ -102,6 +103,7 @@ final class ScenarioOptions {
             cluster.indexNodeCount() > 0, "--scenario " + name + " needs an index node");
         yield "index-build".equals(name) ? new IndexBuild() : new IndexNodeLoss();
       }
+      case "full-disk" -> new FullDisk();
       case "cpu-steal" -> {
         output.requireUsage(
             isPinned, "--scenario cpu-steal requires nodes that are pinned with --cores");

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,7 +82,7 @@ public final class ClusterCapacity implements ElectionSpaceCheck {
 
   /**
    * Returns STORAGE_FULL if a voter of {@code shard} is below its disk reserve or above its memory
-   * limit, and is neither suspended nor down.
+   * limit, and {@link #storesWrites}.
    */
   public @Nullable ErrorDetail findFullError(int shard) {
     for (int nodeId : topology.getPlacement(shard).getNodesList()) {
@@ -169,7 +170,26 @@ public final class ClusterCapacity implements ElectionSpaceCheck {
   /** A node that can send but not receive still reports, but stores nothing and gets no consent. */
   boolean storesWrites(int nodeId, int shard) {
     return !isSuspended(nodeId, shard)
+        && !isClosed(nodeId, shard)
         && loop.getNode().getPeerHealth().getState(nodeId) != PeerHealth.State.DOWN;
+  }
+
+  private boolean isClosed(int nodeId, int shard) {
+    if (nodeId == loop.getNodeId()) {
+      return !localSuspensions.isOpen(shard);
+    }
+    DiskReport report = findReport(nodeId);
+    return report != null && report.getClosedShardsList().contains(shard);
+  }
+
+  private List<Integer> listClosedShards() {
+    return IntStream.range(0, topology.getShardCount())
+        .filter(
+            shard ->
+                topology.getReplicaNodes(shard).contains(loop.getNodeId())
+                    && !localSuspensions.isOpen(shard))
+        .boxed()
+        .toList();
   }
 
   boolean isSuspended(int nodeId, int shard) {
@@ -242,6 +262,7 @@ public final class ClusterCapacity implements ElectionSpaceCheck {
             .setMemoryFull(localMemory.isExceeded())
             .setHasHeadroom(hasHeadroom(loop.getNodeId()))
             .addAllSuspendedShards(localSuspensions.listShards())
+            .addAllClosedShards(isLocalNodeFull() ? listClosedShards() : List.of())
             .setSuspensionDurationNs(getSuspensionDurationNs(loop.getNodeId()))
             .build();
     if (isFull(report) == isFull(lastReport)

@@ -37,6 +37,12 @@ final class ReplicaSuspender implements ReplicaListener {
   private static final long POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long LEASE_DURATION_NS = 2 * CALL_TIMEOUT_NS;
 
+  /**
+   * A replica whose lease has ended votes at once, but is reported as suspended for this long. So a
+   * stall or a false suspicion on the full node refuses no put, and restarts no dead-node timeout.
+   */
+  private static final long GRACE_PERIOD_NS = TimeUnit.SECONDS.toNanos(1);
+
   /** A transfer that fails pauses the shard's writes for an election timeout. */
   private static final long TRANSFER_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
 
@@ -44,6 +50,7 @@ final class ReplicaSuspender implements ReplicaListener {
     final Replica replica;
     boolean isRequestPending;
     long expiryNs;
+    long graceEndNs;
     long nextTransferNs = Long.MIN_VALUE;
 
     Lease(Replica replica) {
@@ -81,16 +88,14 @@ final class ReplicaSuspender implements ReplicaListener {
   public void onOpened(Replica replica) {
     if (!replica.isMetadataGroup()) {
       leasesByShard.put(replica.getShard(), new Lease(replica));
-      suspensions.addReplicas(1);
+      suspensions.markOpen(replica.getShard());
     }
   }
 
   @Override
   public void onClosed(Replica replica) {
-    if (leasesByShard.remove(replica.getShard()) != null) {
-      suspensions.removeSuspension(replica.getShard());
-      suspensions.addReplicas(-1);
-    }
+    leasesByShard.remove(replica.getShard());
+    suspensions.markClosed(replica.getShard());
   }
 
   private void checkReplica(Replica replica) {
@@ -101,9 +106,13 @@ final class ReplicaSuspender implements ReplicaListener {
     RaftNode raft = replica.getRaft();
     if (raft.isSuspendedForCapacity()
         && (loop.getNowNs() >= lease.expiryNs || !reachesOtherQuorum(replica))) {
+      lease.graceEndNs = loop.getNowNs() + GRACE_PERIOD_NS;
       resumeReplica(replica, "the other voters may need it for a majority");
     }
-    if (raft.isSuspendedForCapacity() || capacity.isLocalNodeFull()) {
+    if (!raft.isSuspendedForCapacity() && loop.getNowNs() >= lease.graceEndNs) {
+      suspensions.removeSuspension(replica.getShard());
+    }
+    if (suspensions.contains(replica.getShard()) || capacity.isLocalNodeFull()) {
       loop.markActive();
       if (raft.isLeader()) {
         transferLeadership(lease);
@@ -156,7 +165,7 @@ final class ReplicaSuspender implements ReplicaListener {
     long requestTimeNs = loop.getNowNs();
     SuspensionRequest request =
         SuspensionRequest.newBuilder()
-            .setIsNew(!lease.replica.getRaft().isSuspendedForCapacity())
+            .setIsNew(!suspensions.contains(lease.replica.getShard()))
             .build();
     lease.isRequestPending = true;
     loop.getCalls()
@@ -213,6 +222,7 @@ final class ReplicaSuspender implements ReplicaListener {
     }
     Suspensions.Growth growth = estimateGrowth(replica, consent);
     if (suspensions.hasRoomForRepairs(replica.getShard(), growth)) {
+      suspensions.removeSuspension(replica.getShard());
       resumeReplica(replica, "its node has room for the repair");
       return;
     }
@@ -231,7 +241,6 @@ final class ReplicaSuspender implements ReplicaListener {
   private void resumeReplica(Replica replica, String reason) {
     if (replica.getRaft().isSuspendedForCapacity()) {
       LOG.info("Resuming the replica of shard {}: {}", replica.getShard(), reason);
-      suspensions.removeSuspension(replica.getShard());
       replica.getRaft().setSuspendedForCapacity(false);
     }
   }

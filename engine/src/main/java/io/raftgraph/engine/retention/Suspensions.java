@@ -3,8 +3,8 @@ package io.raftgraph.engine.retention;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * The suspended replicas of a node, and the room that their return needs. Thread-safe; only a
@@ -17,7 +17,7 @@ final class Suspensions {
   private record Suspension(long startNs, Growth growth) {}
 
   private final Map<Integer, Suspension> suspensionsByShard = new ConcurrentSkipListMap<>();
-  private final AtomicInteger replicaCount = new AtomicInteger();
+  private final Set<Integer> openShards = ConcurrentHashMap.newKeySet();
   private final DiskSpace disk;
   private final MemoryUsage memory;
 
@@ -28,15 +28,21 @@ final class Suspensions {
     registry.gauge("raftgraph.replicas.refusing.puts", this, Suspensions::countRefusingReplicas);
   }
 
-  /** Adds {@code delta} to the number of the node's open replicas of shards. */
-  void addReplicas(int delta) {
-    replicaCount.addAndGet(delta);
+  void markOpen(int shard) {
+    openShards.add(shard);
+  }
+
+  void markClosed(int shard) {
+    removeSuspension(shard);
+    openShards.remove(shard);
+  }
+
+  boolean isOpen(int shard) {
+    return openShards.contains(shard);
   }
 
   private int countRefusingReplicas() {
-    return disk.isFull() || memory.isExceeded()
-        ? replicaCount.get() - suspensionsByShard.size()
-        : 0;
+    return disk.isFull() || memory.isExceeded() ? openShards.size() - suspensionsByShard.size() : 0;
   }
 
   /** Adds {@code shard}, or updates its {@code growth} and keeps its start time. */

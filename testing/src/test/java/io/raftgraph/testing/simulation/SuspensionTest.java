@@ -52,6 +52,31 @@ class SuspensionTest {
   }
 
   @Test
+  void pauseOfASuspendedNodeRefusesNoPut() {
+    ScriptedShard shard = new ScriptedShard(SETTINGS);
+    suspendReplica(shard, 3);
+    shard.cluster.getMachine(3).process.pause(2 * SECOND_NS);
+
+    assertPutsSucceedFor(shard, 4 * SECOND_NS);
+    assertThat(shard.sumCounters("raftgraph.replica.suspensions")).isEqualTo(2);
+    shard.healAndCheck();
+  }
+
+  @Test
+  void fullNodeThatIsLoadingItsReplicaRefusesNoPut() {
+    ScriptedShard shard = new ScriptedShard(SETTINGS);
+    Machine machine = shard.cluster.getMachine(3);
+    suspendReplica(shard, 3);
+    machine.stallsBulkTasks = true;
+    shard.cluster.crashNode(machine, 0);
+
+    assertPutsSucceedFor(shard, 4 * SECOND_NS);
+    assertThat(shard.getReplica(machine)).isNull();
+    machine.stallsBulkTasks = false;
+    shard.healAndCheck();
+  }
+
+  @Test
   void suspendedReplicaCountsAsDownForTheOperator() {
     ScriptedShard shard = new ScriptedShard(SETTINGS);
     suspendReplica(shard, 3);
@@ -282,6 +307,13 @@ class SuspensionTest {
     shard.simulation.faults.injectFault(Fault.LOW_DISK_SPACE, machine, UNTIL_HEALED_NS);
     shard.scheduler.runFor(3 * SECOND_NS);
     assertThat(shard.getReplica(machine).getRaft().role()).isEqualTo(Role.SUSPENDED);
+  }
+
+  private static void assertPutsSucceedFor(ScriptedShard shard, long durationNs) {
+    long endNs = shard.scheduler.getNowNs() + durationNs;
+    while (shard.scheduler.getNowNs() < endNs) {
+      assertThat(sendPut(shard, 1)).isInstanceOf(WriteResponse.class);
+    }
   }
 
   private static void setFreeBytes(Machine machine, long freeBytes) {
