@@ -20,7 +20,9 @@ import io.raftgraph.protocol.v1.ScanVerticesRequest;
 import io.raftgraph.protocol.v1.TraverseRequest;
 import io.raftgraph.protocol.v1.TraverseResponse;
 import io.raftgraph.testing.simulation.BlockingCluster;
+import io.raftgraph.testing.simulation.IndexedCluster;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -149,14 +151,43 @@ final class ActivityTest {
   @Test
   void idFromBeforeARestartCancelsNothing() {
     try (BlockingCluster cluster = createClique(1)) {
-      var _ = cluster.send(1, RUNAWAY);
-      List<String> ids = listIds(cluster);
-      cluster.restartNode(1);
-      cluster.runFor(Duration.ofSeconds(2));
-      var _ = cluster.send(1, RUNAWAY);
+      List<String> earlierIds = new ArrayList<>(List.of("unknown"));
+      // Each process draws its number of loops, so several are needed to repeat a loop index.
+      for (int restart = 0; restart < 6; restart++) {
+        var _ = cluster.send(1, RUNAWAY);
+        cluster.runFor(Duration.ofMillis(20));
 
-      assertThat(cancelReads(cluster, ids).getCancelledIdsList()).isEmpty();
-      assertThat(listIds(cluster)).hasSameSizeAs(ids);
+        assertThat(cancelReads(cluster, earlierIds).getCancelledIdsList()).isEmpty();
+
+        earlierIds.add(listReads(cluster, 0).getReads(0).getId());
+        cluster.restartNode(1);
+        cluster.runFor(Duration.ofSeconds(2));
+      }
+    }
+  }
+
+  @Test
+  void readOnTheIndexCountsOnceWithItsEdges() {
+    try (IndexedCluster indexed = new IndexedCluster(Map.of())) {
+      BlockingCluster cluster = indexed.cluster;
+      indexed.applySchema(IndexSchemas.COMPLETE);
+      indexed.awaitReady();
+      cluster.write(
+          List.of(Mutations.putEdge(createAccount(0), "paid", createAccount(1), "", Map.of())));
+
+      // The other nodes forward their reads to the index node.
+      for (int nodeId = 1; nodeId <= IndexedCluster.INDEX_NODE; nodeId++) {
+        var _ =
+            cluster.call(
+                nodeId,
+                parseTraversal("'steps': [{'labels': ['paid']}, {'labels': ['paid']}]"),
+                TraverseResponse.parser());
+      }
+
+      assertThat(indexed.getQueryCount("answers")).isEqualTo(4);
+      GetLoadResponse load = getLoad(cluster);
+      assertThat(load.getMostRead(0).getSampleCount()).isEqualTo(4);
+      assertThat(load.getMostExpensive(0).getVertex()).isEqualTo(createAccount(0));
     }
   }
 
