@@ -85,6 +85,10 @@ the CPU time of each 16 changes. These are single runs on the shared machine, wh
 Maintenance, which includes compaction and freeing a table, took up to 5 ms. The first list with identities takes 29 ms, probably because that code is not yet compiled.
 The first runs showed steps of 120 ms. That benchmark lacked the node's thread that faults in huge pages, and all of its hubs reached 16,384 edges together.
 
+A build runs on low-priority threads, and takes the dictionary locks that the loops need, so a priority inversion is possible. It did not show in one run:
+three nodes built 3M vertices in 16 s under 40,000 requests/s, on a shared machine, and JFR recorded no wait of a loop for such a lock above 1 ms. The locks are therefore
+unchanged. The loops did wait for each other on the monitor of `ShardPart`: 26 to 48 times per node in 26 s, for up to 13 ms.
+
 ## Wrong guesses
 
 - I estimated 1 µs per change from 50 ns misses and a hot L3. This machine's L3 answers no faster than its memory, and buffers per part were as cold as the data.
