@@ -106,6 +106,8 @@ final class MembershipController {
                     replica,
                     map ->
                         map.raiseFeatureLevel(request.getLevel(), request.getPromisedNodesList()));
+                // A node that is added next must not appear in the first map with the level.
+                replica.proposeOpenEntry();
                 replica.awaitCommit(Waiter.of(caller::reply, caller::redirectAmbiguous));
               } catch (RaftGraphException e) {
                 caller.fail(e.getDetail());
