@@ -71,7 +71,8 @@ final class DiskConfirmations implements ReplicaListener {
     RecoveryReason reason = replica.getRaft().getRecoveryReason();
     if (reason == RecoveryReason.NONE) {
       suspectShards.clear(replica.getShard());
-    } else if (reason == RecoveryReason.MISSING_WITNESS && suspectShards.get(replica.getShard())) {
+    } else if (suspectShards.get(replica.getShard())
+        && (reason == RecoveryReason.MISSING_WITNESS || replica.getRaft().isConfirmable())) {
       throw new PromiseViolation(
           "P10", "a replica has forgotten a loss:", Convergence.describeReplica(replica));
     }
