@@ -27,6 +27,14 @@ the old witness. After a move to another machine the old witness survives, and t
 A rebooted node may also have forgotten a peer's generation that its disk had not saved. It is confirmable only once half of the voters have answered its term query,
 because their replies carry the generations.
 
+## Planted faults
+
+| Fault | Found by |
+|---|---|
+| A reboot replaces a worse reason | `DiskConfirmations`, in 9 of 40 seeds |
+| Every reason is confirmed | None of 60 seeds at first, because a false confirmation rarely meets the only copy of a write. After the checker asked the replica itself, 10 of 12 |
+| The witness generation is ignored | `ConfirmDiskTest` |
+
 ## Limits
 
 - A node whose clock is behind its previous boot is refused like a stale witness, and is then not confirmable.

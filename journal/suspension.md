@@ -31,6 +31,14 @@ On real processes under CPU contention, `bench payments --scenario full-disk` th
 loading its replicas, and each time that it wrongly took a peer for down, it resumed and refused them again. Replicas that are not open now refuse nothing, and a
 suspension is reported for 1 s beyond its lease.
 
+Two runs of the scenario then had 13 and 14 failed writes. Puts are still refused between the opening of a replica and its first consent.
+
+| Planted fault | Found by |
+|---|---|
+| The lease never ends | `SuspensionChecker`, in 2 of 150 seeds and none of 40 others: few faults last long enough |
+| A suspended replica counts as current | `SuspensionChecker`, in 10 of 19 seeds |
+| No headroom, no room for the repair, no grace period, no reply to term queries, real spare space, a loading replica refuses puts | One case of `SuspensionTest` each |
+
 A suspended replica counts as having no spare space. With its real space, writes that it does not store would shrink the log of the others.
 
 ## Limits

@@ -11,6 +11,7 @@ import io.raftgraph.storage.segment.SegmentRange;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Iterator;
+import java.util.List;
 
 /**
  * Reads the files of one loop's replicas in the background to find damage before it is needed.
@@ -45,11 +46,7 @@ final class Scrubber {
   private void scrubNextReplica() {
     Replica replica = remainingReplicas.poll();
     if (replica != null) {
-      scrubSnapshot(
-          replica,
-          0,
-          true,
-          () -> scrubSegments(replica, replica.getLog().getSegmentRanges().iterator()));
+      scrubSnapshot(replica, 0, true, () -> scrubLog(replica));
       return;
     }
     loop.schedule(
@@ -94,9 +91,35 @@ final class Scrubber {
                     }));
   }
 
-  private void scrubSegments(Replica replica, Iterator<SegmentRange> ranges) {
+  /**
+   * Also verifies the segments that were sealed meanwhile, which would otherwise wait for the end
+   * of the next pass. It does so only once, because the log may grow faster than {@code
+   * scrub.rate}.
+   */
+  private void scrubLog(Replica replica) {
+    List<SegmentRange> ranges = replica.getLog().getSegmentRanges();
+    long lastIndex = replica.getLog().getLastIndex();
+    scrubSegments(
+        replica,
+        ranges.iterator(),
+        () ->
+            scrubSegments(
+                replica,
+                listSealedAfter(replica, lastIndex).iterator(),
+                () -> loop.runNextCycle(this::scrubNextReplica)));
+  }
+
+  private static List<SegmentRange> listSealedAfter(Replica replica, long index) {
+    List<SegmentRange> ranges = replica.getLog().getSegmentRanges();
+    return ranges.stream()
+        .limit(Math.max(0, ranges.size() - 1))
+        .filter(range -> range.end().index() > index)
+        .toList();
+  }
+
+  private void scrubSegments(Replica replica, Iterator<SegmentRange> ranges, Runnable onFinished) {
     if (!ranges.hasNext()) {
-      loop.runNextCycle(this::scrubNextReplica);
+      onFinished.run();
       return;
     }
     SegmentRange range = ranges.next();
@@ -108,7 +131,7 @@ final class Scrubber {
                 .getFileTasks()
                 .execute(
                     () -> replica.getLog().verifySegment(range.start()),
-                    () -> scrubSegments(replica, ranges),
+                    () -> scrubSegments(replica, ranges, onFinished),
                     failure -> {
                       reportFailure(replica, failure);
                       scrubNextReplica();

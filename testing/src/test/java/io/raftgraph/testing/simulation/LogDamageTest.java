@@ -3,10 +3,12 @@ package io.raftgraph.testing.simulation;
 import static io.raftgraph.testing.simulation.Scheduler.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.micrometer.core.instrument.Counter;
 import io.raftgraph.storage.file.FileSystem;
 import io.raftgraph.storage.file.StorageFile;
 import io.raftgraph.storage.segment.LogPosition;
 import io.raftgraph.storage.segment.SegmentLog;
+import io.raftgraph.storage.segment.SegmentRange;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -42,6 +44,31 @@ class LogDamageTest {
 
   @AfterEach
   void healAndCheck() {
+    shard.healAndCheck();
+  }
+
+  @Test
+  void scrubPassVerifiesASegmentThatIsSealedDuringIt() {
+    ScriptedShard shard =
+        new ScriptedShard(
+            Map.of("log.segment.size", "1KiB", "scrub.interval", "5s", "scrub.rate", "8KiB"));
+    Machine machine = shard.cluster.getMachine(3);
+    Counter scrubbedBytes = machine.process.getMeterRegistry().counter("raftgraph.scrub.bytes");
+    shard.runUntil(() -> scrubbedBytes.count() > 4096);
+    shard.scheduler.runFor(Scheduler.SECOND_NS);
+    shard.simulation.clients.stopLoad();
+    SegmentLog log = shard.getReplica(machine).getLog();
+    SegmentRange lastSealed = log.getSegmentRanges().reversed().get(1);
+    shard.scheduler.runFor(Scheduler.SECOND_NS);
+    machine.hasFlippedBit = true;
+    machine.disk.flipBit(log.getPath(lastSealed), lastSealed.getSizeBytes() / 2 * Byte.SIZE);
+
+    shard.runUntil(
+        () ->
+            !log.getCorruptRanges().isEmpty()
+                || shard.sumCounters("raftgraph.repair.replaced.segments") > 0);
+
+    assertThat(scrubbedBytes.count()).isLessThan(1.5 * log.getEnd().offset());
     shard.healAndCheck();
   }
 
