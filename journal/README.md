@@ -160,7 +160,7 @@ Every figure below is from its entry, which has the machine, the load and the no
 | [production-benchmark](production-benchmark.md) | How are vertex filters checked, and network faults injected? | A bipartite matching; a handler inside the node | Not measured |
 | [request-stages](request-stages.md) | Where does a request wait? | Sums of stages by latency class, for one request in 31 | Not measured |
 | [baseline](baseline.md) | What did the first complete build achieve? | Commit `508e577` is the baseline, and has no rated load | `9e916ee` served 1.3 times its steady load, best against best |
-| [roofline](roofline.md) | How far is 100,000 payments/s? | Keep only the attempts with a measured gain | A payment costs about 185 µs, against a target of 128 and a floor of 82 |
+| [roofline](roofline.md) | How far is the target load? | Keep only the attempts with a measured gain | A `production` payment costs about 480 µs, against a target of 200; packets and cycles are a third |
 | [time-breakdown](time-breakdown.md) | Where does the time go with 600M edges? | Into communication, so one node should answer a check | Not measured. Before the index, a payment cost 1,650 µs |
 | [operations](operations.md) | Is any operation slow through any interface? | No change; the command line's start is the largest gap | None |
 | [peers](peers.md) | How does it compare with PostgreSQL, SOFAJRaft and etcd? | Search each system's highest rate on one machine | On six cores: 2.4 times PostgreSQL (0.7 with `production`), and 1.4 times SOFAJRaft; both targets are missed |

@@ -1,11 +1,79 @@
-# The distance to 100,000 payments/s
+# The distance to the rated load
+
+## `production` with the index
+
+With a rack down, 16 cores serve the load, and latency fails when they are about 80% busy. So 40,000 payments/s allows 320 µs per payment, and 60,000 allows 213.
+On `box` a payment cost about 510 µs at 40,000/s, which was overload. **Both targets are missed, and the transport cannot close the gap.**
+
+### The floor of a packet
+
+A C program with two processes, 16 loopback connections and 700-byte messages, in cycles of 1 ms, on a busy shared Intel Xeon guest:
+
+| Operation | µs |
+|---|--:|
+| An empty cycle: a timed sleep and a poll | 14 |
+| Of that, a poll without events; a poll with about 16 | 1.3; 7.9 |
+| A `send`: the only one of a cycle; one of 4; one of 16 | 15.5; 7.2; 5.2 |
+| A `recv` in those cycles | 3.3; 1.6; 1.1 |
+| An empty system call | 0.12 |
+
+Entering the kernel is at most 2% of a `send`, so io_uring's batched submission was not built. The rest is TCP's own work on cold caches.
+
+### Where the time goes
+
+async-profiler on the same machine: three nodes with two loops, 32 shards, 60 clients, scale 0.0005, `--schema index-paid` and 9,000 payments/s, after the changes below. That is 1,500/s per loop, against 1,670 at 40,000/s
+on `box`, whose loops have five peers instead of two. There are 2,700 samples, so a share is exact to about one point. The µs are shares of that run's 480, and the floors are estimates.
+
+| Part | Share | µs | Floor | Why it is higher |
+|---|--:|--:|--:|---|
+| Executing four reads on the index | 15% | 72 | 13 | The floor is a specialized prototype with warm caches. A cycle has one or two checks |
+| Planning, joining and compacting them | 9% | 43 | 12 | The response is written, copied twice and encoded again |
+| Feeding three indexes, and answering their probes | 12% | 56 | 10 | Each round visits every shard on every voter, and each entry publishes a version |
+| Six applies, and the streams | 13% | 61 | 15 | Entries of one or two changes |
+| Validation, claims, mirrors and Raft | 13% | 62 | 15 | 9.5 messages between nodes |
+| `send` and `recv` | 7% | 32 | 18 | About three packets each way |
+| TLS, HTTP/2 and gRPC for clients | 9% | 42 | 8 | Requests still pass gRPC's deframer |
+| TLS and frames for peers | 5% | 24 | 5 | BoringSSL itself is about a third |
+| Polls, sleeps, timers and hand-offs | 12% | 57 | 12 | Per cycle |
+| WAL thread | 4% | 20 | 10 | |
+| Compiler, collector and other threads | 2% | 12 | 2 | No collection fell into the profile; an earlier one had 3.5% |
+| Total | | 480 | 120 | |
+
+Wrong guess: that packets and cycles are two thirds of the cost. Here they are a third, and with all of them at their floors a payment would still cost 370 µs. Every part is several times above its floor,
+probably for one reason: a loop runs all of this code once per millisecond for one or two payments, so it is never warm. A payment allocates about 13 KB, and no site but the copy of read results has over 4% of it.
+
+### Attempts
+
+A temporary build switched variants every 3 s within one run of that cluster. Figures are µs of the loops and the WAL thread per payment, for adjacent windows. Other processes kept that machine overloaded, so its latencies show nothing.
+
+| Attempt | Result | Kept |
+|---|---|---|
+| A `Batch` response as one hand-encoded DATA frame (`DirectMessageWriter`) | 483, 488, 522 and 516 became 469, 474, 499 and 495: 3 to 4%. Writing to clients, without `send`, fell from 8% to 5% of the profile, between two runs with different schemas | Yes |
+| Netty's object recycling and per-thread buffer pools, which it had silently disabled on the loops | The objects were 6% of the allocation. Its CPU gain was not measured by itself | Yes |
+| Polling up to twice more before a cycle's output, so that late input shares its packets | Median 453 (434-460) against 469 (425-494), six windows each. Its purpose is an estimated 2 ms less per write, which only a quiet machine can show | No |
+| An index node's probes every 4 ms on one grid, instead of every 1 ms | 455 (448-458) in the same run | No |
+| That, and clients wait up to 5 ms instead of 2.5 to share a check's packet | 443 (393-478) in the same run | No |
+| Followers apply in batches every 4 ms, after the output | 441, 500, 510 and 428 against 469, 474, 499 and 495 | No |
+
+The last four are within the noise, and each changes latency, so they need a run on `box`.
+
+| Not built | Reason |
+|---|---|
+| A shard on the same loop of every node | `Node.assignLoops` already does that. The remaining hand-offs are those of claims, mirrors and client connections |
+| TLS records without Netty's `SslHandler` | Its own code is about 3% of the profile |
+| A direct reader for requests, like the writer | At most 2% |
+
+**The next measurement is the layout.** With `--dedicated-index-nodes`, three nodes of `box` hold all replicas, and the other three only the index. Replication then has 24 directed links instead of 120, a client
+writes to three nodes instead of six, and no check delays a write's loop. It has run only at 2,000 payments/s, through a rack restart and without a violation.
+
+## The standard workload, before the index
 
 With a rack down, 16 cores serve the load. Write p99 reaches its limit when they are about 80% busy ([write-latency.md](write-latency.md)), so
 100,000 payments/s allows 128 µs per payment. A payment costs about 185 µs, which puts the limit near 70,000/s, or a little lower
 while the rack returns. **The target is missed by 57 µs, and no
 known change closes more than a few.** An earlier build cost 147 µs on a faster host; see [the host](#the-host).
 
-## Where the time goes
+### Its profile
 
 async-profiler on two surviving nodes of `7f8456f6` for 10 s, at 70,000 payments/s and scale 0.01, with a rack down. The generator took 45 µs per payment.
 The total is from the threads' CPU clocks in a run at 72,000/s. The floors are estimates from the hardware figures in `batching.md`: a dependent
@@ -50,7 +118,7 @@ changes instead. Variants alternated within one run, every 110 or 250 ms: on `bo
 | Overlapping an edge's two commits | [Prototype](mirrors.md#the-prototype) | None; a quarter of the latency, but unsafe | No |
 | No commit for the caller's `request_id` | [Built](request-id-reuse.md) | The remaining claim costs 1.4% | Yes |
 
-## The production variant
+## `production` before the index
 
 60,000 payments/s allows 213 µs each, and a payment costs 730 to 760 µs at 25,000 to 30,000/s. [Its profile](vertex-filters.md) before the row cache had 30% in reads, mostly about a hundred vertex
 lookups per check, 29% in sockets, HTTP/2 and TLS, 18% in writes and streams, and 14% in coordination. With [60 clients](small-clients.md) a payment takes about six packets, which
