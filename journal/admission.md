@@ -65,6 +65,18 @@ What is known of the misses:
 Next: lower or remove the floor, now that `Throughput` guards the peak, and repeat `overload` with a generator on another machine.
 `add-nodes`, `index-build` and `index-loss` were not run.
 
+## The default target
+
+**Open: 25 ms is too low for some clusters.** On 30 machines a healthy write takes 45 ms, and an index node refused 16,000 reads a second with 1.8 of its 8 cores idle. Across an 80 ms round trip, mean
+latency was 310 to 433 ms against 126 to 183 ms in 0.3.0. Two clusters without an index then ran side by side near saturation, at 5,000 payments/s on ten cores each, which other jobs also used:
+
+| Target | Timely checks in three runs, % | Check p99, s | Failed requests |
+|---|---|---|---|
+| 25 ms | 54, 11, 2 | 1.2, over 10, over 10 | 0, 8,960, 85,113 |
+| 100 ms | 68, 28, 3 | 0.25, 5.1, over 10 | 0, 56, 76,164 |
+
+A default of 100 ms was tried and dropped: `OverloadTest` then had six elections in one of its two seeds. A fixed target cannot suit every network; it should follow the latency that the cluster has when it is not saturated.
+
 ## Slow nodes
 
 In the simulator, 4 ms of delay that visited each of seven nodes for a second caused 17 elections in the third and fourth round, and 3 with a threshold that rises with the
