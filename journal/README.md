@@ -29,7 +29,7 @@ Every figure below is from its entry, which has the machine, the load and the no
 | [silent-failure-and-tls](silent-failure-and-tls.md) | What do a silent failure and TLS cost? | BoringSSL in the server | Its gain is not measured. The outage is 170 to 187 ms at 1,000 payments/s |
 | [peer-health](peer-health.md) | How does leadership leave a slow node? | Probes compare each node with the median peer | Timely checks from 68.9% to 84.4% on 30 machines, one run each |
 | [hedged-reads](hedged-reads.md) | When is a slow read repeated? | After 1.5 times the median, for at most one read in 20 | In a model, late checks from 0.9-1.6% to 0.003-0.6%; not measured alone in the database |
-| [suspension](suspension.md) | Must one full follower refuse the puts of its shards? | No: it suspends its replicas, under a lease from their leaders | Failed edge writes from 74% to 0 of 500 |
+| [suspension](suspension.md) | Must one full follower refuse the puts of its shards? | No: it suspends its replicas, under a lease from their leaders | Failed edge writes from 74% to 0 of 500 in one test; 13 and 14 failed in two runs of the scenario |
 | [placement](placement.md) | Would copysets or one leader rack help? | No: replicas stay scattered, and leaders spread | None. Copysets could save 6 ms per write, and one rack a tenth of the CPU |
 
 ## Writes
@@ -39,7 +39,7 @@ Every figure below is from its entry, which has the machine, the load and the no
 | [write-path](write-path.md) | How are a write's log record, pending state and outcome stored? | Rings and partitioned tables over the entries' own bytes | 14 to 15 µs per payment without Raft, disk and network; tuning gained 2 to 3 µs |
 | [mirrors](mirrors.md) | How does an edge reach its target's shard? | Pipelined batches from a replicated outbox, in a second commit | Not measured. Overlapping the commits gave a median of 23 instead of 32 ms, and is unsafe |
 | [request-id-reuse](request-id-reuse.md) | How is a reused request id detected across shards? | A claim in a home shard. Its claim in memory was **replaced** by [cheaper-writes](cheaper-writes.md) | Simulated median from 13.6 to 11.0 ms, against a committed claim |
-| [cheaper-writes](cheaper-writes.md) | Can a `production` write cost 100 µs? | Votes on claims, and one pacing interval | From 318 to 287 µs on six nodes; the goal is missed |
+| [cheaper-writes](cheaper-writes.md) | Can a `production` write cost 100 µs? | One pacing interval. Votes on claims are **off by default** | From 318 to 289 µs on six nodes; the goal is missed |
 | [entry-interval](entry-interval.md) | Do fewer, larger entries pay? | A leader keeps its entry open for up to 3 ms. **Off by default** since [leader-claims](leader-claims.md) | 4 to 9% of the CPU; 1.7% in a later run, for 2.6 ms per write |
 | [write-latency](write-latency.md) | What delays a write near saturation? | A connection per loop, output before reads, and a higher priority for the WAL thread | Write p99 from 41 to 23 ms, by the first two |
 | [entry-compression](entry-compression.md) | How does an import write fewer bytes? | The leader compresses bulk entries with zstd. Extended by [packed-entries](packed-entries.md) | From 16.1 to 5.0 GB on disk; no CPU |
@@ -84,6 +84,7 @@ Every figure below is from its entry, which has the machine, the load and the no
 |---|---|---|---|
 | [query-semantics](query-semantics.md) | How do long scans, runaway reads and path searches behave? | Isolated slices, shared budgets, and a search from both ends | A runaway raises the median of small reads by 11-14% instead of 33-68% |
 | [traversal-operators](traversal-operators.md) | Which operators do risk checks need? | Hop ranges over states, JSON paths, and aggregates of neighbors' edges | Not measured |
+| [window-aggregates](window-aggregates.md) | How does a sum on a hub stop growing with its window? | Summaries on the heap, derived from the merged list | From 21-35 to 26,300-28,000 queries/s on 120,000 edges |
 | [paging](paging.md) | What if an edge moves between two pages? | The page says so, from a ring buffer of recent moves | Not measured |
 | [large-read-admission](large-read-admission.md) | Why did all large reads fail together? | Each needs a permit before its large work | From 0 to 178-278 successes per second at a concurrency of 1,200 |
 | [query-read-path](query-read-path.md) | What does a check's read path cost? | Prefetch lists together, and allocate instead of pooling | From 184 to 152 µs per check, by the second; the goal of 50 is missed |
@@ -138,7 +139,7 @@ Every figure below is from its entry, which has the machine, the load and the no
 | [loop-threads](loop-threads.md) | Should threads and frames follow the load? | Loops share threads, and one sender serves each peer. **Replaced** by [fleet-latency](fleet-latency.md) | About a tenth less CPU, and no more timely checks |
 | [fleet-latency](fleet-latency.md) | Where does a check's time go on 30 machines? | Answer a call on its receiving loop, in the same cycle; pace frames | Late checks from 15-18% to 0.9-1.4% |
 | [overload](overload.md) | How does a cluster survive retries and a cold start? | Paced retries. Its admission was **replaced** by [admission](admission.md) | Recovery from a power loss from 40-44 to 31-32 s |
-| [admission](admission.md) | What decides whether a request starts? | One window per node, which shrinks when loop delay and latency are both high | 4,900 timely checks per second at 15,000 offered, against 2,750 with a window per loop |
+| [admission](admission.md) | What decides whether a request starts? | One window per node, which shrinks when loop delay and latency are both high | 4,900 timely checks per second at 15,000 offered, against 2,750 with a window per loop; the overload target is missed |
 | [load-visibility](load-visibility.md) | How do operators see and stop the cause of load? | A list of reads per loop, counters by principal, and bounded samples of vertices | None in speed: it costs 56 to 65 ns per read |
 | [background-scheduler](background-scheduler.md) | How does background work share a node? | One queue class, with a rate per use and priorities | Not measured |
 | [connection-limits](connection-limits.md) | What bounds connections without a token? | Caps from the descriptor limit and the heap, and a memory estimate for each | Not measured |
