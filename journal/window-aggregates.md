@@ -49,8 +49,9 @@ quorum rounds: 9,800 against 16,100 queries/s without an index, in single runs o
 The two declared rows are from commits 15 minutes apart, and the cause of their difference was not traced. In a profile the window is 12% of the server's samples, and the rest
 is mostly the path of any single read.
 
-With 10M edges, the loaded machine gave 16,100/s, against 17,400/s with 120,000. There the schema change took 74 s, because it runs at the lowest background priority.
-On the quiet machine, loading and declaring that hub exceeded the run's limit of about 100 s, so it has no figure.
+The figures for 10M edges are single runs on a loaded machine, without pinning: 17,800/s without an index, and 16,100/s with one. With 120,000 edges that machine gave 16,100 and 17,400.
+The schema change took 2.5 s without an index, and 74 s with one. I first blamed the background priority, but that lowers the rate to a quarter at most. The call also waits for the index, which was probably
+still behind the import; that was not traced. On the quiet machine the run with an index did not finish within its limit of about 100 s, so 10M has no figure there.
 
 ## The write condition
 
