@@ -64,7 +64,8 @@ The last four are within the noise, and each changes latency, so they need a run
 | A direct reader for requests, like the writer | At most 2% |
 
 **The next measurement is the layout.** With `--dedicated-index-nodes`, three nodes of `box` hold all replicas, and the other three only the index. Replication then has 24 directed links instead of 120, a client
-writes to three nodes instead of six, and no check delays a write's loop. It has run only at 2,000 payments/s, through a rack restart and without a violation.
+writes to three nodes instead of six, and no check delays a write's loop. With two loops per node on the shared machine, it served 22,000 payments/s at 453 µs each, with 0.67 peer writes per payment,
+84% timely checks and no violation. Its only run on `box`, at 40,000/s with the temporary build and `admission.target_latency=1s`, timed out without figures. **One node's process had ended during that run.** No log was kept, so the cause is unknown.
 
 ## The standard workload, before the index
 
