@@ -48,3 +48,41 @@ What follows from it:
 
 Questions that one machine has left: does the index of 600M edges build, restart and fit on a 16 GiB machine, and where does the time go once checks have no hops?
 The profile's 30 machines become 27 with replicas and three dedicated index nodes.
+
+**The index did not fit.** The benchmark's declaration holds whole `transfer` edges, and takes 13.3 GiB. Two of the three nodes reached their limit of 13 GiB and dropped it, and the third was at 12.
+They had also fallen minutes behind the load. Three machines of 8 cores and 32 GiB replaced them, so this run has **132 cores, 12 more than the profile**.
+
+`a392e21b`, at the same 25,000 payments/s, on other machines, with heaps of 2 and 3 GiB and the rack down for only 10 minutes. All 92M checked answers were right and no promise was violated,
+but **2.0M of 115M requests failed**, mostly with `OVERLOADED`. The index answered 97% of the covered traversals. The model was not run again.
+
+| Phase | Took | Limit, and how it was counted | Half; 90%; last | Computing | Sending | Disk | Stolen | Idle | Other | Why the last were last |
+|---|---|---|---|--:|--:|--:|--:|--:|--:|---|
+| Load | 660 s | 190 s, as above for 27 nodes | Loaders: 648; 659; 659 s | 40%, with in-process sending | 8%, the tunnel only | 5% | 11% | 27% | 9% | Waiting for others, as before, but with 108 elections |
+| Index build, without load | 180 s | 160 s: 19 GB through the tunnel at the best rate seen | 178; 180; 180 s | 42%, with in-process sending | 4%, the tunnel only | 0% | 6% | 41% | 7% | The network |
+| Payments, all racks: replica nodes | 1,410 µs each on all nodes, over the whole run; 17 messages | 173 µs | Write p50 / p99 59 / 149 ms | 12% | 23% | 5% | 14% | 33% | 13% | Waiting for others: a write has three serial stages of 19 to 29 ms, and each takes 87 to 102 ms in the slowest 1% |
+| The same: index nodes | 66% of the checks timely | The model: check 20 / 42 ms | Check 42 / 97 ms | 27% | 22% | 0% | 18% | 26% | 7% | A slower machine: one lost 3.3 of its 8 cores |
+| Payments, a rack down: index nodes | 27% timely | The model, at twice the rate: check 37 / 121 ms | Check 63 / 997 ms; write 83 / 217 | 32% | 24% | 0% | 10% | 28% | 6% | Admission: the slowest 1% of reads spent 963 ms in its queue. The nodes refused 10,000 reads a second with 2.2 idle cores each |
+| The rack returns: replica nodes | 50 s | 9 s: 3 s, and 0.43 GB | Ready: 30; 50; 50 s. Leading: 40; 52; 52 s | 62%, with in-process sending | 7%, the tunnel only | 2% | 12% | 7% | 10% | More work and a slower machine: 10.6 GB, and 0.6 stolen cores |
+| Its index node | 239 s | About 45 s: 1 GB of feed, and 135 CPU-seconds of loading on 4 of its cores | One node | 36%, with in-process sending | 3%, the tunnel only | 0% | 5% | 53% | 3% | Only 41 shards came from checkpoints, and 23 were copied again. Why it idled was not traced |
+
+What stands in the way now:
+
+- **Machines mostly wait.** A typical index read runs for 0.04 ms, and waits 21 ms for its quorum round and 12 ms for a lagging shard. Loops wait 0.7 to 1.1 core-seconds per second for their own core while others are idle.
+  So the coordination must change before the CPU matters: fewer waits per round trip, and loops that are not bound to a preempted core.
+- **Admission refuses work that the nodes could do**, because its fixed target is below this network's normal latency ([admission](admission.md#the-default-target)).
+- **An index node spends about 180 µs per check**, 45% of it on the index. One of them started 1.4 reads again for each answer. A card's payments still come from their shard, through the index node.
+- **A returning index node takes eight times the goal of 30 s.**
+
+## On `box`
+
+`bench payments --profile box --variant production --rate 20000 --scale 0.005 --warm-up 25s --duration 45s`, `8b6f7cfa` and `74131ab1` alternately. No run passed, and none had a violation.
+Other guests spoiled the first two rounds. Each round's wait for the host's CPUs was 1,064 and 1,081 s, 201 and 473 s, and 4 and 64 s; the second figure covers two runs.
+
+| Build | Timely checks in three rounds, % | Server CPU per payment, µs | Failed requests in the last round |
+|---|---|---|--:|
+| `8b6f7cfa` | 0, 4.6, 79.7 | 639, 1,014, 993 | 174 |
+| Three index nodes | 22.9, 44.9, 92.3 | 827, 876, 769 | 96,467 |
+| Six index nodes, with `paid` | 26.4, 70.5, 72.9 | 843, 853, 904 | 334,595 |
+
+The new build has two states at this rate. In one, nearly every check is timely, even through the rack's return. In the other, most requests are refused until they time out, and that lasts for seconds or to the end of the run.
+Shedding with the clients' retries is the likely cause, but that was not isolated. It is the first thing to fix.
