@@ -15,6 +15,10 @@
       <artifactId>raftgraph-engine</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.raftgraph</groupId>
+      <artifactId>raftgraph-cypher</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.grpc</groupId>
       <artifactId>grpc-netty</artifactId>
     </dependency>

@@ -58,7 +58,7 @@ class ArchitectureTest {
     "index, protocol storage graph",
     "cypher, ''",
     "engine, protocol storage graph index raft",
-    "server, protocol storage graph index raft engine",
+    "server, protocol storage graph index cypher raft engine",
     "bulk, protocol client storage graph server",
     "bench, protocol client server",
     "cli, protocol storage graph engine server client bulk bench"

@@ -50,7 +50,24 @@ public enum ErrorKind {
   /** The transaction has several deciding vertices, and does not allow a partial result. */
   NOT_ATOMIC("ClientError.Statement.UnsupportedOperationError"),
   /** An expected version did not match, and nothing was applied. Drivers retry it. */
-  WRITE_CONFLICT("TransientError.Transaction.Outdated");
+  WRITE_CONFLICT("TransientError.Transaction.Outdated"),
+  /** A transaction's options are invalid, or a call is not allowed in the session's state. */
+  INVALID_REQUEST("ClientError.Request.Invalid"),
+  INVALID_BOOKMARK("ClientError.Transaction.InvalidBookmark"),
+  /** A read-only transaction has a writing statement. */
+  READ_ONLY("ClientError.Statement.AccessMode"),
+  UNAUTHENTICATED("ClientError.Security.Unauthorized"),
+  PERMISSION_DENIED("ClientError.Security.Forbidden"),
+  /** A shard or this node cannot serve the request now, and nothing was applied. */
+  UNAVAILABLE("TransientError.General.DatabaseUnavailable"),
+  /** The request was refused under load, and nothing was applied. */
+  OVERLOADED("TransientError.Request.NoThreadsAvailable"),
+  /** Some writes were applied, and others were not. The message says which. */
+  PARTIALLY_APPLIED("DatabaseError.Transaction.TransactionCommitFailed"),
+  /** The commit may have been applied, so a driver must not run the transaction again. */
+  OUTCOME_UNKNOWN("DatabaseError.Transaction.TransactionCommitFailed"),
+  /** A defect of the server. */
+  INTERNAL("DatabaseError.General.UnknownError");
 
   private final String statusCode;
 

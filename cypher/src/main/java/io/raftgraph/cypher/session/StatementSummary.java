@@ -1,0 +1,19 @@
+package io.raftgraph.cypher.session;
+
+import io.raftgraph.cypher.plan.Notification;
+import io.raftgraph.cypher.transaction.UpdateCounters;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * What is known about a statement after its last record.
+ *
+ * @param plan one line per step if the statement starts with {@code EXPLAIN}, and otherwise empty
+ * @param bookmark as {@link CypherSession#commit} returns it; empty in an explicit transaction
+ */
+public record StatementSummary(
+    boolean isWriting,
+    UpdateCounters counters,
+    Set<Notification> notifications,
+    List<String> plan,
+    String bookmark) {}
