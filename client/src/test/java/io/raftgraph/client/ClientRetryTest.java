@@ -255,10 +255,13 @@ class ClientRetryTest {
     nodes.scriptResults(FakeNode.createFailure(ErrorCode.OVERLOADED));
     RaftGraphClient large = nodes.connectClient(builder -> builder.setMaxInFlightBytes(256 << 20));
 
-    // The pacing delay of the last ones reaches 40 s, and their timeout is 30 s.
+    // The pacing delay of most of them exceeds their timeout of 30 s.
     List<CompletableFuture<WriteResponse>> results =
         Stream.generate(() -> large.writeAsync(WRITE)).limit(40_000).toList();
-    await().atMost(Duration.ofSeconds(25)).until(() -> nodes.getCalls().size() > 42_000);
+    await().atMost(Duration.ofSeconds(25)).until(() -> countAttemptedWrites() == results.size());
+    // These retries take about a second, in which the last refused writes have backed off.
+    int attemptCount = nodes.getCalls().size() + 100;
+    await().atMost(Duration.ofSeconds(25)).until(() -> nodes.getCalls().size() > attemptCount);
 
     assertThat(results.stream().filter(CompletableFuture::isDone).count()).isZero();
   }
@@ -313,5 +316,9 @@ class ClientRetryTest {
         .allMatch(result -> result.handle((response, failure) -> failure != null).join());
     // Backoff alone allows five attempts within the timeout.
     assertThat(nodes.getCalls().size()).isLessThan(2 * requestCount);
+  }
+
+  private long countAttemptedWrites() {
+    return nodes.getCalls().stream().map(call -> call.getWrite().getRequestId()).distinct().count();
   }
 }
