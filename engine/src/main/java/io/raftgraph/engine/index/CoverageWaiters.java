@@ -16,7 +16,12 @@ import java.util.function.Predicate;
  */
 final class CoverageWaiters {
   private static final long RETRY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(2);
+
+  /** With two round trips, the time after which reads start without the shards that are late. */
   private static final long ROUND_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  /** A longer measurement comes from a stall. */
+  private static final long MAX_ROUND_TRIP_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private record RoundWaiter(long round, long deadlineNs, Runnable task) {}
 
@@ -42,7 +47,8 @@ final class CoverageWaiters {
   }
 
   void awaitRound(long round, Runnable task) {
-    roundWaiters.add(new RoundWaiter(round, loop.getNowNs() + ROUND_TIMEOUT_NS, task));
+    long timeoutNs = ROUND_TIMEOUT_NS + 2 * Math.min(live.getRoundTripNs(), MAX_ROUND_TRIP_NS);
+    roundWaiters.add(new RoundWaiter(round, loop.getNowNs() + timeoutNs, task));
     if (roundWaiters.size() == 1) {
       requestCheck();
     }

@@ -119,6 +119,7 @@ final class IndexController {
       replaceIndex(false);
     } else if (live != null) {
       live.requestRound(loop.getNowNs() - TICK_INTERVAL_NS / 2);
+      live.updateRoundTrip();
       updateStatus();
     } else if (!layout.isEmpty() && loop.getNowNs() - buildTimeNs > MEMORY_RETRY_DELAY_NS) {
       replaceIndex(true);

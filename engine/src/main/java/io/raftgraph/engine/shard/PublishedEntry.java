@@ -1,10 +1,9 @@
 package io.raftgraph.engine.shard;
 
+import com.google.common.primitives.Ints;
 import io.raftgraph.graph.log.ChangedVertices;
 import io.raftgraph.graph.log.EntryCompression;
 import io.raftgraph.raft.Entry;
-import java.util.Arrays;
-import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +11,16 @@ import org.jspecify.annotations.Nullable;
  * entry is a consistent view of the unapplied log, which no later truncation changes. Thread-safe.
  */
 public final class PublishedEntry {
+  /** Finds the keys that a data entry changes. */
+  public interface KeyDecoder {
+    /** Decoders with equal ids return equal keys. */
+    long getId();
+
+    int[] decodeKeys(byte[] payload);
+  }
+
+  private record DecodedKeys(long decoderId, int[] keys) {}
+
   /** A larger entry is assumed to change every vertex, so that no read decodes an import. */
   private static final int MAX_DECODED_BYTES = 64 << 10;
 
@@ -27,6 +36,8 @@ public final class PublishedEntry {
 
   /** The vertices that {@link #command} changes. The first read that needs them decodes them. */
   private volatile int @Nullable [] vertexHashes;
+
+  private volatile @Nullable DecodedKeys decodedKeys;
 
   private PublishedEntry(long index, long term, long configurationIndex) {
     this.index = index;
@@ -77,21 +88,22 @@ public final class PublishedEntry {
   }
 
   /**
-   * Returns the low halves of the hashes of the vertices that the unapplied entries after {@code
-   * previousIndex} and up to this one change, or null if they may be more than {@code maxCount}.
+   * Returns the keys that the unapplied entries after {@code previousIndex} and up to this one
+   * change, or null if they may be more than {@code maxCount}.
    */
-  public int @Nullable [] listUnappliedHashes(
-      long previousIndex, int maxCount, ChangedVertices decoder) {
-    IntArrayList result = new IntArrayList();
+  public int @Nullable [] listUnappliedKeys(long previousIndex, int maxCount, KeyDecoder decoder) {
+    int[] result = NO_HASHES;
     PublishedEntry entry = this;
     for (; entry != null && entry.index > previousIndex; entry = entry.previous) {
-      int[] hashes = entry.decodeHashes(decoder);
-      if (hashes == null || result.size() + hashes.length + index - entry.index > maxCount) {
+      int[] keys = entry.decodeKeys(decoder);
+      if (keys == null || result.length + keys.length + index - entry.index > maxCount) {
         return null;
       }
-      Arrays.stream(hashes).forEach(result::addInt);
+      if (keys.length > 0) {
+        result = Ints.concat(result, keys);
+      }
     }
-    return result.toIntArray();
+    return result;
   }
 
   void markApplied() {
@@ -102,6 +114,23 @@ public final class PublishedEntry {
   private boolean mayChangeVertex(long vertexHash, ChangedVertices decoder) {
     int[] hashes = decodeHashes(decoder);
     return hashes == null || ChangedVertices.containsVertex(hashes, vertexHash);
+  }
+
+  /** Returns null if the entry is too large to decode. */
+  private int @Nullable [] decodeKeys(KeyDecoder decoder) {
+    byte[] payload = command;
+    if (payload == null) {
+      return NO_HASHES;
+    }
+    DecodedKeys decoded = decodedKeys;
+    if (decoded == null || decoded.decoderId() != decoder.getId()) {
+      if (EntryCompression.getExpandedLength(payload) > MAX_DECODED_BYTES) {
+        return null;
+      }
+      decoded = new DecodedKeys(decoder.getId(), decoder.decodeKeys(payload));
+      decodedKeys = decoded;
+    }
+    return decoded.keys();
   }
 
   /** Returns null if the entry is too large to decode. */

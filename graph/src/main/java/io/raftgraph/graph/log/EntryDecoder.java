@@ -76,7 +76,7 @@ public final class EntryDecoder {
   }
 
   /** Returns the id of the vertex whose row or edge list the current change belongs to. */
-  Slice owner() {
+  public Slice owner() {
     return isPacked ? packed.owner() : change.getOwner();
   }
 

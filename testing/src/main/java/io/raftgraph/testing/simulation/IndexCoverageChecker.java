@@ -1,8 +1,11 @@
 package io.raftgraph.testing.simulation;
 
+import io.raftgraph.engine.index.IndexCoverage;
 import io.raftgraph.engine.index.IndexRead;
 import io.raftgraph.engine.index.IndexReads;
 import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.graph.schema.IndexedLabel;
+import io.raftgraph.graph.store.EdgeDirection;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.index.IndexReader;
 import io.raftgraph.protocol.v1.Change;
@@ -108,7 +111,7 @@ final class IndexCoverageChecker {
       boolean isCovered =
           isShardCovered
               || CommitObserver.decodeChanges(entry).stream()
-                  .anyMatch(change -> read.read().isCovered(reader, shard, hashOwner(change)));
+                  .anyMatch(change -> isChangeCovered(read.read(), reader, shard, change));
       if (isCovered) {
         throw new PromiseViolation(
             lagNs == 0 ? "P2" : "P3",
@@ -122,6 +125,27 @@ final class IndexCoverageChecker {
             appliedIndex);
       }
     }
+  }
+
+  /** Returns whether {@code read} claims to cover data of the index that {@code change} changes. */
+  private static boolean isChangeCovered(
+      IndexRead read, IndexReader reader, int shard, Change change) {
+    long hash = hashOwner(change);
+    return switch (change.getOperation()) {
+      case PUT_OUT_EDGE, DELETE_OUT_EDGE ->
+          isIndexed(read, change, EdgeDirection.OUT) && read.isCovered(reader, shard, hash);
+      case PUT_IN_EDGE, DELETE_IN_EDGE ->
+          isIndexed(read, change, EdgeDirection.IN) && read.isCovered(reader, shard, hash);
+      default ->
+          read.isCovered(reader, shard, hash)
+              || read.isCovered(reader, shard, IndexCoverage.getRowHash(hash));
+    };
+  }
+
+  private static boolean isIndexed(IndexRead read, Change change, EdgeDirection direction) {
+    IndexedLabel label =
+        read.getIndex().getLayout().findEdgeLabel(Slice.of(change.getEdge().getLabel()));
+    return label != null && label.hasDirection(direction);
   }
 
   private static long hashOwner(Change change) {

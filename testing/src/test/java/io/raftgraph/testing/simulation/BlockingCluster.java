@@ -94,13 +94,18 @@ public final class BlockingCluster implements AutoCloseable {
   }
 
   public BlockingCluster(long seed, int nodeCount, int replicaCount, Map<String, String> settings) {
+    this(seed, nodeCount, SHARD_COUNT, replicaCount, settings);
+  }
+
+  /** The methods that use {@link #SHARD_COUNT} do not work with another {@code shardCount}. */
+  BlockingCluster(
+      long seed, int nodeCount, int shardCount, int replicaCount, Map<String, String> settings) {
     scheduler = new Scheduler(new SplittableRandom(seed));
     Profile profile =
         new Profile(
-            nodeCount, SHARD_COUNT, replicaCount, 0, 0, STEP_NS, STEP_NS, 0, List.of(), settings);
+            nodeCount, shardCount, replicaCount, 0, 0, STEP_NS, STEP_NS, 0, List.of(), settings);
     cluster = new SimulatedCluster(scheduler, profile, new Coverage());
-    runUntil(
-        () -> IntStream.range(0, SHARD_COUNT).allMatch(shard -> findLeader(shard).isPresent()));
+    runUntil(() -> IntStream.range(0, shardCount).allMatch(shard -> findLeader(shard).isPresent()));
   }
 
   /** Returns a vertex of {@code shard} with {@code label}. */

@@ -130,8 +130,8 @@ class IndexConsistencyTest {
       cluster.runFor(Duration.ofNanos(50_000));
     }
 
-    // One probe per voter and millisecond.
-    assertThat(indexed.getCount("probes") - startCount).isBetween(150.0, 310.0);
+    // One probe per voter in 2 ms.
+    assertThat(indexed.getCount("probes") - startCount).isBetween(75.0, 155.0);
   }
 
   @Test

@@ -45,8 +45,13 @@ public final class IndexedCluster implements AutoCloseable {
   /** {@code settings} apply to all nodes. */
   public IndexedCluster(Map<String, String> settings) {
     cluster = new BlockingCluster(1, settings);
+    indexMachine = addIndexNode(cluster, settings);
+  }
+
+  /** Adds a dedicated index node with {@code settings} to {@code cluster}. */
+  static Machine addIndexNode(BlockingCluster cluster, Map<String, String> settings) {
     NodeInfo node = cluster.cluster.addMachine().toBuilder().setExcludesReplicas(true).build();
-    indexMachine = cluster.cluster.getMachine(INDEX_NODE);
+    Machine indexMachine = cluster.cluster.getMachine(node.getId());
     Map<String, String> indexSettings = new HashMap<>(settings);
     indexSettings.put("node.traversal_index", "true");
     indexMachine.settings = new Settings(indexSettings, Engine.SETTINGS);
@@ -54,6 +59,7 @@ public final class IndexedCluster implements AutoCloseable {
         cluster.send(1, MembershipChange.newBuilder().setAddNode(node).build())::isDone);
     cluster.runUntil(() -> indexMachine.process != null);
     cluster.runFor(Duration.ofSeconds(1));
+    return indexMachine;
   }
 
   public void applySchema(Schema schema) {

@@ -1,12 +1,12 @@
 package io.raftgraph.engine.index.coverage;
 
+import com.google.common.primitives.Ints;
 import io.raftgraph.engine.index.message.FeedReport;
 import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.engine.shard.LogReport;
 import io.raftgraph.raft.Configuration;
 import io.raftgraph.raft.HistoryEpochs;
 import java.util.Arrays;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -101,7 +101,9 @@ public final class ShardQuorum {
         }
       }
     }
-    coverKeys(state);
+    if (voters.length > 0 && state.getPartlyCoveredRound() < voters[0].round) {
+      coverKeys(state);
+    }
   }
 
   /** A leader's applied position covers a quorum that has no entry of a later term. */
@@ -126,15 +128,20 @@ public final class ShardQuorum {
     }
     long round = findQuorumRound();
     if (round > state.getPartlyCoveredRound()) {
-      state.setKeyCoverage(
-          round,
-          Arrays.stream(voters)
-              .filter(voter -> voter.isCandidate && voter.round >= round)
-              .map(voter -> voter.tailHashes)
-              .flatMapToInt(hashes -> hashes == null ? IntStream.empty() : IntStream.of(hashes))
-              .sorted()
-              .toArray());
+      state.setKeyCoverage(round, mergeTails(round));
     }
+  }
+
+  /** Returns the sorted hashes of the candidates that have reported in or after {@code round}. */
+  private int[] mergeTails(long round) {
+    int[] hashes = {};
+    for (Voter voter : voters) {
+      if (voter.isCandidate && voter.round >= round && voter.tailHashes != null) {
+        hashes = Ints.concat(hashes, voter.tailHashes);
+      }
+    }
+    Arrays.sort(hashes);
+    return hashes;
   }
 
   private long findRoundCoveredBy(LogReport position) {

@@ -38,12 +38,13 @@ public final class LiveIndex {
   private final List<ShardPart> parts = new ArrayList<>();
   private final List<PartFile> files = new ArrayList<>();
   private final List<PartSupplier> suppliers = new ArrayList<>();
-  private final List<Prober> probers = new ArrayList<>();
+  private final Prober prober;
   private final Map<Integer, ProbedNode> probedNodes = new ConcurrentHashMap<>();
   private final AtomicLong votersVersion = new AtomicLong();
   private final AtomicInteger referenceCount;
   private final AtomicBoolean isClosed = new AtomicBoolean();
   private volatile long settledRound;
+  private volatile long roundTripNs;
   private volatile boolean isStopped;
 
   /**
@@ -72,7 +73,7 @@ public final class LiveIndex {
       suppliers.add(
           new PartSupplier(node.getShardLoop(shard), uptime, this, part, files.getLast()));
     }
-    node.getLoops().forEach(loop -> probers.add(new Prober(loop, this, rounds)));
+    prober = new Prober(node.getLoops().getLast(), this, rounds);
   }
 
   public TraversalIndex getIndex() {
@@ -91,15 +92,27 @@ public final class LiveIndex {
   public long requestNextRound() {
     long round = rounds.getNextRound();
     rounds.raiseRequestedRound(round);
-    wakeProbers();
+    prober.wake();
     return round;
   }
 
   /** Requests a probe to each voter whose last one was before {@code round}. */
   public void requestRound(long round) {
     if (rounds.raiseRequestedRound(round)) {
-      wakeProbers();
+      prober.wake();
     }
+  }
+
+  /** Returns the median over the voters of the time in which they answer a probe. */
+  public long getRoundTripNs() {
+    return roundTripNs;
+  }
+
+  /** Must be called periodically. */
+  public void updateRoundTrip() {
+    long[] timesNs =
+        probedNodes.values().stream().mapToLong(ProbedNode::getRoundTripNs).sorted().toArray();
+    roundTripNs = timesNs.length == 0 ? 0 : timesNs[(timesNs.length - 1) / 2];
   }
 
   /** Returns a recent result of {@link #computeSettledRound}. */
@@ -221,11 +234,5 @@ public final class LiveIndex {
 
   FeedCounters getCounters() {
     return counters;
-  }
-
-  private void wakeProbers() {
-    for (int index = 0; index < probers.size(); index++) {
-      probers.get(index).wake();
-    }
   }
 }

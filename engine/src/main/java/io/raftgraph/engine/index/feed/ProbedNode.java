@@ -2,18 +2,27 @@ package io.raftgraph.engine.index.feed;
 
 import io.raftgraph.engine.index.coverage.Rounds;
 import java.util.concurrent.TimeUnit;
+import org.agrona.collections.LongArrayQueue;
 
 /** The probes that are in flight to one node. One loop sends; any loop receives. Thread-safe. */
 final class ProbedNode {
-  /** Doubles with each unanswered probe, so that a slow node gets no backlog. */
-  private static final long RETRANSMISSION_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(1);
+  /**
+   * Probes overlap, so that a read never waits for the answer to an earlier one. This many span the
+   * round trips in which a read can still be timely, and bound the backlog of a stalled node.
+   */
+  private static final int MAX_UNANSWERED_COUNT = 24;
 
-  private static final int MAX_BACKOFF_EXPONENT = 6;
+  /** The interval of probes beyond {@link #MAX_UNANSWERED_COUNT}, which may all be lost. */
+  private static final long RETRANSMISSION_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  /** The weight of a sample in {@link #roundTripNs} is one part in this many. */
+  private static final int SMOOTHING_DIVISOR = 8;
 
   final int nodeId;
+  private final LongArrayQueue unansweredRounds = new LongArrayQueue();
   private long sentRound;
-  private int unansweredCount;
   private volatile long answeredRound;
+  private volatile long roundTripNs;
 
   ProbedNode(int nodeId) {
     this.nodeId = nodeId;
@@ -21,23 +30,34 @@ final class ProbedNode {
 
   /** Returns the round of a probe to send now, or 0 if none is needed or allowed. */
   synchronized long beginProbe(Rounds rounds, long nowNs) {
-    long timeoutNs = RETRANSMISSION_TIMEOUT_NS << Math.min(unansweredCount, MAX_BACKOFF_EXPONENT);
-    if (sentRound >= rounds.getRequestedRound()
-        || (unansweredCount > 0 && nowNs - sentRound < timeoutNs)) {
+    if (sentRound >= rounds.getRequestedRound()) {
       return 0;
     }
-    unansweredCount++;
+    if (unansweredRounds.size() == MAX_UNANSWERED_COUNT) {
+      if (nowNs - sentRound < RETRANSMISSION_TIMEOUT_NS) {
+        return 0;
+      }
+      unansweredRounds.pollLong();
+    }
     sentRound = rounds.beginRound(nowNs);
+    unansweredRounds.addLong(sentRound);
     return sentRound;
   }
 
-  synchronized void recordReport(long round) {
+  synchronized void recordReport(long round, long nowNs) {
+    while (!unansweredRounds.isEmpty() && unansweredRounds.peekLong() <= round) {
+      unansweredRounds.pollLong();
+    }
     answeredRound = Math.max(answeredRound, round);
-    unansweredCount = answeredRound == sentRound ? 0 : 1;
+    roundTripNs += (nowNs - round - roundTripNs) / SMOOTHING_DIVISOR;
   }
 
-  /** Returns the time since the last answered probe was sent. */
-  long getReportAgeNs(long nowNs) {
-    return nowNs - answeredRound;
+  long getAnsweredRound() {
+    return answeredRound;
+  }
+
+  /** Returns a moving average. */
+  long getRoundTripNs() {
+    return roundTripNs;
   }
 }

@@ -16,22 +16,29 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
- * Sends the probes to one loop's share of the voters. A probe serves all shards of its node and all
- * reads of this one, and probes are a minimum interval apart, so their cost has a limit that does
- * not depend on the read rate. Owned by that loop, except for {@link #wake}.
+ * Sends the probes to all voters. A probe serves all shards of its node and all reads of this one,
+ * and probes are a minimum interval apart, so their cost has a limit that does not depend on the
+ * read rate. One loop sends them all, so that their reports return to one cache and do not contend
+ * for the parts. Owned by that loop, except for {@link #wake}.
  */
 final class Prober {
   /** Limits a node to 20,000 probes per second. Twice this applies to a busy one. */
   private static final long INTERVAL_PER_NODE_NS = TimeUnit.MICROSECONDS.toNanos(50);
 
-  private static final long MIN_BUSY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(1);
+  private static final long MIN_BUSY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(2);
   private static final long MAX_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(4);
 
   /**
-   * A follower supplies a shard if the leader's last report is this much older than twice its own.
-   * That also covers a stall of the loop that probes the leader.
+   * A follower supplies a shard if it has answered a probe that was sent this much later than the
+   * leader's last answered one.
    */
-  private static final long LEADER_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(3);
+  private static final long LEADER_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(5);
+
+  /**
+   * Asking followers only once a leader is late costs a second round trip. Above this round trip to
+   * the leader, they always supply, which triples the bytes of the feed.
+   */
+  private static final long MAX_LEADER_ROUND_TRIP_NS = TimeUnit.MILLISECONDS.toNanos(8);
 
   private record Target(ProbedNode node, List<ShardPart> parts) {}
 
@@ -85,24 +92,30 @@ final class Prober {
 
   private void sendProbe(Target target, long round) {
     int nodeId = target.node().nodeId;
-    long maxAgeNs = LEADER_TIMEOUT_NS + 2 * target.node().getReportAgeNs(loop.getNowNs());
     WireWriter output =
         loop.getMessenger().sendToLoop(nodeId, Messenger.ANY_LOOP, MessageType.INDEX_PROBE);
     live.createProbeHeader(round).writeTo(output);
     for (ShardPart part : target.parts()) {
       PartCoverage state = part.getState();
       if (state != null) {
-        int leaderNode = part.getLeaderNode();
         probe.shard = part.getShard();
+        probe.needsEntries = isSupplier(target.node(), part.getLeaderNode());
+        probe.needsRetransmission = part.needsRetransmission();
         probe.appliedIndex = state.getPosition().index();
-        probe.needsEntries =
-            leaderNode == nodeId
-                || leaderNode == Topology.NO_NODE
-                || !loop.getTopology().isConnected(leaderNode)
-                || live.getProbedNode(leaderNode).getReportAgeNs(loop.getNowNs()) > maxAgeNs;
         probe.writeTo(output);
       }
     }
+  }
+
+  private boolean isSupplier(ProbedNode voter, int leaderNode) {
+    if (leaderNode == voter.nodeId
+        || leaderNode == Topology.NO_NODE
+        || !loop.getTopology().isConnected(leaderNode)) {
+      return true;
+    }
+    ProbedNode leader = live.getProbedNode(leaderNode);
+    return leader.getRoundTripNs() > MAX_LEADER_ROUND_TRIP_NS
+        || voter.getAnsweredRound() - leader.getAnsweredRound() > LEADER_TIMEOUT_NS;
   }
 
   private long getIntervalNs() {
@@ -113,7 +126,6 @@ final class Prober {
   }
 
   private List<Target> listTargets() {
-    int loopCount = loop.getNode().getLoops().size();
     Map<Integer, Target> targetsByNode = new TreeMap<>();
     for (ShardPart part : live.getParts()) {
       PartCoverage state = part.getState();
@@ -121,13 +133,10 @@ final class Prober {
         continue;
       }
       for (int nodeId : state.getPosition().configuration().voters()) {
-        if (nodeId % loopCount == loop.getIndex()) {
-          targetsByNode
-              .computeIfAbsent(
-                  nodeId, _ -> new Target(live.getProbedNode(nodeId), new ArrayList<>()))
-              .parts()
-              .add(part);
-        }
+        targetsByNode
+            .computeIfAbsent(nodeId, _ -> new Target(live.getProbedNode(nodeId), new ArrayList<>()))
+            .parts()
+            .add(part);
       }
     }
     return List.copyOf(targetsByNode.values());

@@ -21,7 +21,7 @@ public final class ReportHandler {
     if (!header.equals(live.createProbeHeader(header.round()))) {
       return;
     }
-    live.getProbedNode(senderNode).recordReport(header.round());
+    live.getProbedNode(senderNode).recordReport(header.round(), loop.getNowNs());
     live.getCounters().reportedBytes().increment(reports.remaining());
     while (reports.hasRemaining()) {
       report.readFrom(reports);

@@ -52,6 +52,9 @@ public final class ShardPart {
   private volatile int leaderNode = Topology.NO_NODE;
   private volatile long floorIndex;
 
+  /** Whether the last report that was asked for entries left the part behind its sender. */
+  private volatile boolean needsRetransmission;
+
   /** A round that reads have waited for in vain. */
   private volatile long overdueRound;
 
@@ -71,6 +74,10 @@ public final class ShardPart {
 
   int getLeaderNode() {
     return leaderNode;
+  }
+
+  boolean needsRetransmission() {
+    return needsRetransmission;
   }
 
   /** Returns the highest retention floor that a replica has reported. */
@@ -119,15 +126,20 @@ public final class ShardPart {
     if (isPresent && report.floorIndex > floorIndex) {
       floorIndex = report.floorIndex;
     }
+    if (isPresent
+        && report.isFeed
+        && needsRetransmission != (position.index() < report.appliedIndex)) {
+      needsRetransmission = position.index() < report.appliedIndex;
+    }
     useConfiguration(position.configuration());
     quorum.addReport(nodeId, round, report);
     if (leaderNode != quorum.getLeaderNode()) {
       leaderNode = quorum.getLeaderNode();
     }
-    if (position.index() == current.getPosition().index()) {
-      quorum.updateCoverage(current);
-    } else {
+    if (position.index() != current.getPosition().index()) {
       publishState(current.createSuccessor(position));
+    } else if (current.getCoveredRound() < round) {
+      quorum.updateCoverage(current);
     }
     return !isPresent || !report.omitsEntries || report.appliedIndex <= position.index();
   }

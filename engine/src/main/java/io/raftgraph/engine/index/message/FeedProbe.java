@@ -29,19 +29,23 @@ public final class FeedProbe {
   /** Whether the report must hold the entries after {@link #appliedIndex}, and the tail. */
   public boolean needsEntries;
 
+  /** Whether the entries must include those of earlier reports, because one of these was lost. */
+  public boolean needsRetransmission;
+
   public long appliedIndex;
 
   public void writeTo(WireWriter output) {
-    output.writeVarint(2L * shard + (needsEntries ? 1 : 0));
+    output.writeVarint(4L * shard + (needsEntries ? 1 : 0) + (needsRetransmission ? 2 : 0));
     if (needsEntries) {
       output.writeVarint(appliedIndex);
     }
   }
 
   public void readFrom(WireReader input) {
-    int shardAndFlag = input.readVarint32();
-    shard = shardAndFlag / 2;
-    needsEntries = shardAndFlag % 2 == 1;
+    int shardAndFlags = input.readVarint32();
+    shard = shardAndFlags / 4;
+    needsEntries = (shardAndFlags & 1) != 0;
+    needsRetransmission = (shardAndFlags & 2) != 0;
     appliedIndex = needsEntries ? input.readVarint() : 0;
   }
 }

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * header, and then these. Reusable.
  */
 public final class FeedReport {
+  private static final byte[] NO_ENTRIES = {};
+
   public int shard;
 
   /** If it is absent, the later fields are undefined. */
@@ -22,12 +24,15 @@ public final class FeedReport {
 
   public long appliedIndex;
 
+  /** Whether the probe has asked for entries. Otherwise the later fields are zero or empty. */
+  public boolean isFeed;
+
   /** The first index that the shard retains. */
   public long floorIndex;
 
   /**
-   * The low halves of the hashes of the vertices that the entries after {@link #appliedIndex}
-   * change, without the entries that the index has applied. Null if unknown. Never modified.
+   * The {@link ChangedKeys} of the entries after {@link #appliedIndex}, without the entries that
+   * the index has applied. Null if unknown. Never modified.
    */
   public int @Nullable [] tailHashes;
 
@@ -42,7 +47,11 @@ public final class FeedReport {
     if (!position.isPresent()) {
       return;
     }
-    output.writeVarint(configurationIndex).writeVarint(appliedIndex).writeVarint(floorIndex);
+    output.writeVarint(configurationIndex).writeVarint(appliedIndex).writeBoolean(isFeed);
+    if (!isFeed) {
+      return;
+    }
+    output.writeVarint(floorIndex);
     output.writeVarint(tailHashes == null ? 0 : tailHashes.length + 1);
     for (int index = 0; tailHashes != null && index < tailHashes.length; index++) {
       output.writeInt(tailHashes[index]);
@@ -58,6 +67,14 @@ public final class FeedReport {
     }
     configurationIndex = input.readVarint();
     appliedIndex = input.readVarint();
+    isFeed = input.readBoolean();
+    if (!isFeed) {
+      floorIndex = 0;
+      tailHashes = null;
+      omitsEntries = false;
+      entries.wrap(NO_ENTRIES);
+      return;
+    }
     floorIndex = input.readVarint();
     int hashCount = input.readVarint32() - 1;
     tailHashes = hashCount < 0 ? null : new int[hashCount];

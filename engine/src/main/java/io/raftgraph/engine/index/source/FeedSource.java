@@ -42,8 +42,14 @@ public final class FeedSource implements ReplicaListener {
     declaration = new Declaration(layout, layout.getFingerprint());
   }
 
-  Declaration getDeclaration() {
-    return declaration;
+  /** Returns null unless this node serves the layout with {@code fingerprint}. */
+  @Nullable Declaration findDeclaration(long fingerprint) {
+    Declaration current = declaration;
+    return current.fingerprint() == fingerprint ? current : null;
+  }
+
+  int getShardCount() {
+    return entriesByShard.length();
   }
 
   /** Returns null unless this node has a replica of {@code shard}. */

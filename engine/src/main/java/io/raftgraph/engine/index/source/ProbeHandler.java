@@ -1,5 +1,6 @@
 package io.raftgraph.engine.index.source;
 
+import io.raftgraph.engine.index.message.ChangedKeys;
 import io.raftgraph.engine.index.message.FeedProbe;
 import io.raftgraph.engine.index.message.FeedReport;
 import io.raftgraph.engine.index.message.ProjectedChanges;
@@ -8,9 +9,10 @@ import io.raftgraph.engine.shard.PublishedEntry;
 import io.raftgraph.engine.shard.PublishedLog;
 import io.raftgraph.engine.shard.ReplicaViews;
 import io.raftgraph.engine.wire.MessageType;
-import io.raftgraph.graph.log.ChangedVertices;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** Answers the probes of index nodes for all replicas of this node. Owned by one loop. */
 final class ProbeHandler {
@@ -21,12 +23,19 @@ final class ProbeHandler {
 
   private static final int MAX_TAIL_HASH_COUNT = 1024;
 
+  /**
+   * By shard, the last entry that has been sent to one index. Probes overlap, so their applied
+   * index is older. Only saves bytes: the index checks each run, and requests what it lacks.
+   */
+  private record SentEntries(long incarnation, long[] lastIndexes) {}
+
+  private final Int2ObjectHashMap<SentEntries> sentEntriesByNode = new Int2ObjectHashMap<>();
   private final ReplicaViews views;
   private final FeedSource source;
   private final FeedProbe probe = new FeedProbe();
   private final FeedReport report = new FeedReport();
   private final ProjectedChanges changes = new ProjectedChanges();
-  private final ChangedVertices changedVertices = new ChangedVertices();
+  private final ChangedKeys changedKeys = new ChangedKeys();
   private final WireWriter run = new WireWriter();
 
   private ProbeHandler(ReplicaViews views, FeedSource source) {
@@ -40,29 +49,36 @@ final class ProbeHandler {
         MessageType.INDEX_PROBE,
         (senderNode, _, _, probes) ->
             handler.writeReports(
+                senderNode,
                 probes,
                 messenger.sendToLoop(senderNode, Messenger.ANY_LOOP, MessageType.INDEX_REPORT)));
   }
 
-  private void writeReports(WireReader probes, WireWriter reports) {
+  private void writeReports(int senderNode, WireReader probes, WireWriter reports) {
     FeedProbe.Header header = FeedProbe.Header.readFrom(probes);
     header.writeTo(reports);
-    FeedSource.Declaration declaration = source.getDeclaration();
-    int remainingBytes =
-        declaration.fingerprint() == header.layoutFingerprint() ? MAX_REPORT_BYTES : 0;
+    SentEntries sent = sentEntriesByNode.get(senderNode);
+    if (sent == null || sent.incarnation() != header.incarnation()) {
+      sent = new SentEntries(header.incarnation(), new long[source.getShardCount()]);
+      sentEntriesByNode.put(senderNode, sent);
+    }
+    FeedSource.Declaration declaration = source.findDeclaration(header.layoutFingerprint());
+    int remainingBytes = MAX_REPORT_BYTES;
     while (probes.hasRemaining()) {
       probe.readFrom(probes);
       run.clear();
-      sampleReport(declaration, Math.min(remainingBytes, MAX_RUN_BYTES));
+      sampleReport(declaration, sent.lastIndexes(), Math.min(remainingBytes, MAX_RUN_BYTES));
       report.writeTo(reports);
       remainingBytes -= run.size();
     }
   }
 
-  private void sampleReport(FeedSource.Declaration declaration, int maxRunBytes) {
+  /** {@code declaration} is null if this node does not know the layout of the index. */
+  private void sampleReport(
+      FeedSource.@Nullable Declaration declaration, long[] sentIndexes, int maxRunBytes) {
     report.shard = probe.shard;
-    PublishedLog log = views.findLog(probe.shard);
     RecentEntries entries = source.findEntries(probe.shard);
+    PublishedLog log = entries == null ? null : views.findLog(probe.shard);
     if (log == null || entries == null) {
       report.position.clear();
       return;
@@ -70,18 +86,28 @@ final class ProbeHandler {
     log.sampleReport(report.position);
     PublishedEntry last = log.getLastEntry();
     report.configurationIndex = last.getConfigurationIndex();
-    report.tailHashes =
-        probe.needsEntries && !report.position.isLeader()
-            ? last.listUnappliedHashes(probe.appliedIndex, MAX_TAIL_HASH_COUNT, changedVertices)
-            : null;
+    report.isFeed = probe.needsEntries;
+    report.tailHashes = null;
+    if (probe.needsEntries && declaration != null && !report.position.isLeader()) {
+      changedKeys.setLayout(declaration.layout(), declaration.fingerprint());
+      report.tailHashes =
+          last.listUnappliedKeys(probe.appliedIndex, MAX_TAIL_HASH_COUNT, changedKeys);
+    }
     // Read after the tail, which lacks the entries that were applied meanwhile.
     report.appliedIndex =
         report.position.isLeader() ? report.position.getIndex() : log.getAppliedIndex();
+    if (!probe.needsEntries) {
+      return;
+    }
+    long sentIndex =
+        Math.max(probe.appliedIndex, probe.needsRetransmission ? 0 : sentIndexes[probe.shard]);
+    if (declaration != null) {
+      sentIndex =
+          entries.writeRun(declaration, sentIndex, report.appliedIndex, maxRunBytes, changes, run);
+    }
+    sentIndexes[probe.shard] = sentIndex;
     report.floorIndex = entries.getFloorIndex();
-    report.omitsEntries =
-        probe.needsEntries
-            && !entries.writeRun(
-                declaration, probe.appliedIndex, report.appliedIndex, maxRunBytes, changes, run);
+    report.omitsEntries = sentIndex < report.appliedIndex;
     report.entries.wrap(run);
   }
 }

@@ -39,6 +39,9 @@ final class RecentEntries {
   private volatile long floorIndex;
 
   // Confined to the replica's loop.
+  /** Like {@link #slots}, whose oldest entry has left the processor's cache when it is removed. */
+  private final long[] entrySizes = new long[SLOT_COUNT];
+
   private long lastIndex;
   private long lastTerm;
   private long firstIndex;
@@ -65,6 +68,7 @@ final class RecentEntries {
     while (byteCount > MAX_TOTAL_BYTES || entry.index() - firstIndex >= SLOT_COUNT) {
       removeFirstEntry();
     }
+    entrySizes[getSlotIndex(entry.index())] = entry.sizeBytes();
     slots.setRelease(getSlotIndex(entry.index()), new Slot(entry, lastTerm));
     lastTerm = entry.term();
     lastIndex = entry.index();
@@ -80,10 +84,10 @@ final class RecentEntries {
 
   /**
    * Appends an {@link EntryRun} of the entries after {@code previousIndex} and through {@code
-   * endIndex}, if there are any, and stops once {@code output} has {@code maxBytes}. Returns
-   * whether the run is complete.
+   * endIndex}, if there are any, and stops once {@code output} has {@code maxBytes}. Returns the
+   * index at which the run ends, or {@code previousIndex} without one.
    */
-  boolean writeRun(
+  long writeRun(
       FeedSource.Declaration declaration,
       long previousIndex,
       long endIndex,
@@ -93,7 +97,7 @@ final class RecentEntries {
     for (long index = previousIndex + 1; index <= endIndex; index++) {
       Slot slot = slots.get(getSlotIndex(index));
       if (slot == null || slot.entry.index() != index || output.size() >= maxBytes) {
-        return false;
+        return index - 1;
       }
       if (index == previousIndex + 1) {
         EntryRun.writeHeader(previousIndex, slot.previousTerm, output);
@@ -110,12 +114,14 @@ final class RecentEntries {
                 Arrays.copyOfRange(output.array(), start, output.size()));
       }
     }
-    return true;
+    return Math.max(previousIndex, endIndex);
   }
 
   private void removeFirstEntry() {
-    Slot slot = slots.getAndSet(getSlotIndex(firstIndex++), null);
-    byteCount -= slot == null ? 0 : slot.entry.sizeBytes();
+    int slotIndex = getSlotIndex(firstIndex++);
+    slots.setRelease(slotIndex, null);
+    byteCount -= entrySizes[slotIndex];
+    entrySizes[slotIndex] = 0;
   }
 
   private static int getSlotIndex(long index) {

@@ -44,6 +44,7 @@ public final class IndexSamples {
     FeedProbe probe = new FeedProbe();
     probe.shard = 3;
     probe.needsEntries = true;
+    probe.needsRetransmission = true;
     probe.appliedIndex = 204;
     samples.add("FeedProbe", probe::writeTo);
     samples.add("FeedProbe fingerprint", output -> output.writeLong(LAYOUT.getFingerprint()));
@@ -64,6 +65,7 @@ public final class IndexSamples {
     report.position.set(201, 202, false);
     report.configurationIndex = 203;
     report.appliedIndex = 204;
+    report.isFeed = true;
     report.floorIndex = 205;
     report.tailHashes = new int[] {206};
     report.omitsEntries = true;
