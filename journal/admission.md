@@ -65,17 +65,40 @@ What is known of the misses:
 Next: lower or remove the floor, now that `Throughput` guards the peak, and repeat `overload` with a generator on another machine.
 `add-nodes`, `index-build` and `index-loss` were not run.
 
-## The default target
+## A budget per round replaced the window
 
-**Open: 25 ms is too low for some clusters.** On 30 machines a healthy write takes 45 ms, and an index node refused 16,000 reads a second with 1.8 of its 8 cores idle. Across an 80 ms round trip, mean
-latency was 310 to 433 ms against 126 to 183 ms in 0.3.0. Two clusters without an index then ran side by side near saturation, at 5,000 payments/s on ten cores each, which other jobs also used:
+Everything above describes a window of active requests that followed the mean latency, with a target of 25 ms. It refused work that the nodes could do. On 30 machines a healthy
+write takes 45 ms, and an index node refused 16,000 reads a second with 1.8 of its 8 cores idle. Across an 80 ms round trip, mean latency was 310 to 433 ms against 126 to 183 ms in 0.3.0.
+On `box` at 20,000/s, 96,467 requests failed against 174. A target of 100 ms only moved the problem.
 
-| Target | Timely checks in three runs, % | Check p99, s | Failed requests |
-|---|---|---|---|
-| 25 ms | 54, 11, 2 | 1.2, over 10, over 10 | 0, 8,960, 85,113 |
-| 100 ms | 68, 28, 3 | 0.25, 5.1, over 10 | 0, 56, 76,164 |
+There were three causes:
 
-A default of 100 ms was tried and dropped: `OverloadTest` then had six elections in one of its two seeds. A fixed target cannot suit every network; it should follow the latency that the cluster has when it is not saturated.
+1. **A window is a rate only for a given latency.** When the latency came from the network or a stall, a smaller window lowered the throughput and not the latency, so it shrank further.
+2. **The second condition, a loop delay of 1.5 ms, held too easily.** It took the slowest loop of the node or of the median peer, and one preemption sufficed.
+3. **A request that had waited for 24 ms could not return.** It needed a second window that aimed at 12.5 ms, which is below a healthy write on `box`. So it got every seventeenth turn, was refused after a second,
+   and its retry joined the same queue.
+
+| Option | Verdict |
+|---|---|
+| A latency target that follows the unloaded latency | Not built: it needs an estimate per kind of request and per shard, and a dead peer still looks like overload |
+| The window, driven by the loop delay alone | Not built: a loop that other work saturates still falls to the least window, whose rate depends on the round trip |
+| **A number of starts per round of the loop** | Chosen. A loop with waiting requests never sleeps, so it cannot refuse work with an idle core. Longer rounds lower the rate by themselves. It needs no peer's signal and no lock, and three classes went away |
+
+`OverloadTest` at four times its normal rate, with a stall of 100 ms in the second of these four seconds:
+
+| One-way delay | Mean latency at the normal rate, ms | Window: mean latency, ms; failed requests | Budget |
+|---|--:|---|---|
+| 1 ms | 8 | 20, 33, 18, 19; none | 20, 33, 19, 19; none |
+| 10 ms | 90 | 257, 314, 261, 221; 10,188 | 109, 110, 102, 102; none |
+
+At six times the normal rate the budget refuses under 1% of the requests, and 1,400 to 2,700 checks a second stay timely.
+
+Wrong guesses:
+
+- That the budget should change only after a round that exhausted it. Rounds of 20 ms then stayed below the initial 128.
+- That a short budget is a sufficient sign of saturation. A node with more leaderships saturated first, the others counted it as slow, and six shards moved. A node now also counts as saturated from a smoothed delay of 1 ms.
+
+The simulator charges a refused request 40 to 80 µs, so at nine times the rate it only receives, whatever the budget. That says nothing about processes.
 
 ## Slow nodes
 

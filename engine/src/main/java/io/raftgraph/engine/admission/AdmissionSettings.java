@@ -10,13 +10,13 @@ public final class AdmissionSettings {
   public static final Setting<Integer> MAX_ACTIVE_REQUESTS =
       Setting.ofCount(
           "admission.max_active_requests",
-          512,
-          "Per event loop: unanswered requests that started in the last 200 ms, besides four times as many writes. An overloaded node lowers it.");
-  public static final Setting<Duration> TARGET_LATENCY =
+          2048,
+          "Per event loop: unanswered reads that started in the last 200 ms, besides four times as many writes.");
+  public static final Setting<Duration> TARGET_DELAY =
       Setting.ofDuration(
-          "admission.target_latency",
-          "25ms",
-          "The mean latency of reads or of writes above which a node with saturated event loops sheds load. A higher value gives more throughput.");
+          "admission.target_delay",
+          "3ms",
+          "How long work may wait for a saturated event loop, which queues or refuses further requests. A higher value gives more throughput.");
   public static final Setting<Duration> BULK_TARGET_DELAY =
       Setting.ofDuration(
           "admission.bulk_target_delay",
@@ -24,7 +24,7 @@ public final class AdmissionSettings {
           "The delay of the event loops above which bulk requests and background work slow down, while there are live requests.");
 
   public static final List<Setting<?>> SETTINGS =
-      List.of(MAX_ACTIVE_REQUESTS, TARGET_LATENCY, BULK_TARGET_DELAY);
+      List.of(MAX_ACTIVE_REQUESTS, TARGET_DELAY, BULK_TARGET_DELAY);
 
   private AdmissionSettings() {}
 

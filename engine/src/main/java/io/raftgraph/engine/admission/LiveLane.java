@@ -6,47 +6,54 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The live and the deferred requests of one loop.
+ * The live requests of one loop, and their retries.
  *
- * <p>Normally the {@link LiveWindow} is at its maximum, writes have an allowance of their own, and
- * a burst is served in arrival order. A lasting delay shrinks the window. Reads and writes then
- * share it, and the highest ranks go first, so those that start have hardly waited, and all nodes
- * shed the requests of the same operations. Confined to one loop.
+ * <p>A request starts when the round's {@link StartBudget} allows it and the window of active
+ * requests has room. A burst is served in arrival order. Once requests become late, the recent ones
+ * go first, by rank. Those that start have then hardly waited, and all nodes shed the requests of
+ * the same operations. Confined to one loop.
  */
 final class LiveLane {
-  /** A live request that has waited this long is probably late either way, and is deferred. */
+  /** A request that has waited this long is probably late either way, and yields to newer ones. */
   static final long MAX_LIVE_WAIT_NS = TimeUnit.MILLISECONDS.toNanos(24);
 
   static final long MAX_DEFERRED_WAIT_NS = TimeUnit.SECONDS.toNanos(1);
 
+  /** Of the late requests, and separately of the retries. */
+  static final int MAX_DEFERRED_COUNT = 4096;
+
+  /** For how long one late request orders the others by rank. */
+  private static final long SHEDDING_MEMORY_NS = TimeUnit.MILLISECONDS.toNanos(100);
+
   /** Leaves room for all writes that arrive during a failover. */
-  private static final long WRITE_ALLOWANCE_FACTOR = 4;
+  private static final long WRITE_WINDOW_FACTOR = 4;
 
-  // The turns while several kinds of requests wait. A kind that needs less leaves the rest.
+  /** The turns while both wait. A kind that needs less leaves the rest. */
   private static final int READS_PER_WRITE = 3;
-  private static final int LIVE_REQUESTS_PER_DEFERRED = 16;
 
-  /** About as many as get their turn within {@link #MAX_DEFERRED_WAIT_NS}. */
-  private static final int DEFERRED_REQUESTS_PER_SLOT = 8;
-
-  private final LiveWindow window;
-  private final long writeAllowance;
-  private final ActiveCount activeRequests = new ActiveCount(ActiveCount.EPOCH_NS);
-  private final ActiveCount allowanceWrites = new ActiveCount(ActiveCount.EPOCH_NS);
+  private final StartBudget budget;
+  private final int window;
+  private final ActiveCount activeReads = new ActiveCount(ActiveCount.EPOCH_NS);
+  private final ActiveCount activeWrites = new ActiveCount(ActiveCount.EPOCH_NS);
   private final RankedQueue reads = new RankedQueue();
   private final RankedQueue writes = new RankedQueue();
-  private final ArrayDeque<ScheduledRequest> deferredRequests = new ArrayDeque<>();
+  private final ArrayDeque<ScheduledRequest> lateRequests = new ArrayDeque<>();
+
+  /**
+   * One starts per round, beside the budget. That is many on a loop with spare time, and too few to
+   * prolong an overload.
+   */
+  private final ArrayDeque<ScheduledRequest> retries = new ArrayDeque<>();
+
   private final Consumer<ScheduledRequest> onWaitExceeded = this::deferLateRequest;
   private long nowNs;
   private long sheddingEndNs;
-  private LiveSamples samples = new LiveSamples();
-  private boolean hasBacklog;
   private int readsSinceWrite;
-  private int startsSinceDeferred;
+  private boolean hasStartedRetry;
 
-  LiveLane(LiveWindow window) {
+  LiveLane(StartBudget budget, int window) {
+    this.budget = budget;
     this.window = window;
-    writeAllowance = WRITE_ALLOWANCE_FACTOR * window.getMaxSize();
   }
 
   /** Must precede the other calls whenever the time has changed. */
@@ -54,44 +61,29 @@ final class LiveLane {
     this.nowNs = nowNs;
   }
 
-  int getWindow() {
-    return window.getSize();
-  }
-
-  boolean isOverloaded() {
-    return window.isOverloaded(nowNs);
+  void endRound(long roundNs) {
+    budget.endRound(roundNs);
+    hasStartedRetry = false;
   }
 
   boolean hasQueuedRequest() {
-    return hasLiveRequest() || !deferredRequests.isEmpty();
+    return !reads.isEmpty() || !writes.isEmpty() || !lateRequests.isEmpty() || !retries.isEmpty();
   }
 
-  void onRequestEnded(ScheduledRequest request) {
-    samples.addLatency(request.isWrite, Math.min(nowNs - request.timeNs, window.getMaxSampleNs()));
-  }
-
-  void endPeriod(long saturatedDelayNs, boolean arePeersOverloaded) {
-    window.addPeriod(nowNs, samples, hasBacklog, saturatedDelayNs, arePeersOverloaded);
-    samples = new LiveSamples();
-    hasBacklog = false;
+  /** Returns whether a queued request waits only for the next round. */
+  boolean needsNextRound() {
+    return selectQueue() != null || canStartFirst(lateRequests) || canStartFirst(retries);
   }
 
   /** Makes {@code request} active, unless it has to be queued. */
   boolean tryActivate(ScheduledRequest request) {
-    if (request.priority != RequestPriority.LIVE) {
+    if (request.priority != RequestPriority.LIVE
+        || !hasFreeSlot(request.isWrite)
+        || selectQueue() != null
+        || !budget.tryAcquireStart()) {
       return false;
     }
-    samples.arrivalCount++;
-    if (isOverloaded()) {
-      return false;
-    }
-    if (request.isWrite && allowanceWrites.getCount(nowNs) < writeAllowance) {
-      activateRequest(allowanceWrites, request);
-    } else if (!hasLiveRequest() && countFreeSlots() > 0) {
-      activateRequest(activeRequests, request);
-    } else {
-      return false;
-    }
+    activateRequest(request);
     return true;
   }
 
@@ -100,7 +92,7 @@ final class LiveLane {
     if (request.priority == RequestPriority.LIVE) {
       (request.isWrite ? writes : reads).add(request);
     } else {
-      deferRequest(request);
+      deferRequest(retries, request);
     }
   }
 
@@ -108,82 +100,80 @@ final class LiveLane {
   void startRequests() {
     reads.removeOlderThan(nowNs - MAX_LIVE_WAIT_NS, onWaitExceeded);
     writes.removeOlderThan(nowNs - MAX_LIVE_WAIT_NS, onWaitExceeded);
-    while (!deferredRequests.isEmpty()
-        && nowNs - deferredRequests.element().timeNs > MAX_DEFERRED_WAIT_NS) {
-      deferredRequests.remove().refuseQueued();
+    refuseExpiredRequests(lateRequests);
+    refuseExpiredRequests(retries);
+    for (RankedQueue queue = selectQueue();
+        queue != null && budget.tryAcquireStart();
+        queue = selectQueue()) {
+      ScheduledRequest request =
+          nowNs < sheddingEndNs ? queue.removeHighestRank() : queue.removeOldest();
+      readsSinceWrite = request.isWrite ? 0 : Math.min(readsSinceWrite + 1, READS_PER_WRITE);
+      startRequest(request);
     }
-    // A request that ends at once frees its slot only for the next call, which bounds this one.
-    int usedCount = activeRequests.getCount(nowNs);
-    for (; usedCount < getWindow(); usedCount++) {
-      ScheduledRequest request = removeNextRequest(usedCount);
-      if (request == null) {
-        break;
-      }
-      activateRequest(activeRequests, request);
-      request.startQueued();
+    while (canStartFirst(lateRequests) && budget.tryAcquireStart()) {
+      startRequest(lateRequests.remove());
     }
-    samples.peakActiveCount = Math.max(samples.peakActiveCount, usedCount);
-    hasBacklog |= hasLiveRequest();
+    if (!hasStartedRetry && canStartFirst(retries)) {
+      hasStartedRetry = true;
+      startRequest(retries.remove());
+    }
   }
 
   /** Removes the queued request that matters least. Returns null if there is none. */
   @Nullable ScheduledRequest removeLeastUrgent(boolean includesLive) {
-    if (!deferredRequests.isEmpty()) {
-      return deferredRequests.remove();
+    if (!retries.isEmpty() || !lateRequests.isEmpty()) {
+      return (retries.isEmpty() ? lateRequests : retries).remove();
     }
-    return includesLive && hasLiveRequest()
-        ? (reads.isEmpty() ? writes : reads).removeLowestRank()
-        : null;
+    RankedQueue queue = reads.isEmpty() ? writes : reads;
+    return includesLive && !queue.isEmpty() ? queue.removeLowestRank() : null;
   }
 
-  private @Nullable ScheduledRequest removeNextRequest(int usedCount) {
-    if (!deferredRequests.isEmpty()
-        && (startsSinceDeferred >= LIVE_REQUESTS_PER_DEFERRED
-            || (!hasLiveRequest() && usedCount < window.getSpareSize()))) {
-      startsSinceDeferred = -1;
-      return deferredRequests.remove();
+  /** Returns the queue whose turn it is, or null if no recent request has a free slot. */
+  private @Nullable RankedQueue selectQueue() {
+    boolean hasRead = !reads.isEmpty() && hasFreeSlot(false);
+    if (!writes.isEmpty()
+        && hasFreeSlot(true)
+        && (!hasRead || readsSinceWrite >= READS_PER_WRITE)) {
+      return writes;
     }
-    if (!hasLiveRequest()) {
-      return null;
-    }
-    boolean isWriteTurn =
-        reads.isEmpty() || (!writes.isEmpty() && readsSinceWrite >= READS_PER_WRITE);
-    readsSinceWrite = isWriteTurn ? 0 : Math.min(readsSinceWrite + 1, READS_PER_WRITE);
-    RankedQueue queue = isWriteTurn ? writes : reads;
-    return isShedding() ? queue.removeHighestRank() : queue.removeOldest();
+    return hasRead ? reads : null;
   }
 
-  private void activateRequest(ActiveCount count, ScheduledRequest request) {
-    count.addRequest(request, nowNs);
-    startsSinceDeferred = Math.min(startsSinceDeferred + 1, LIVE_REQUESTS_PER_DEFERRED);
-    samples.peakActiveCount =
-        Math.max(
-            samples.peakActiveCount,
-            activeRequests.getCount(nowNs) + allowanceWrites.getCount(nowNs));
+  private boolean canStartFirst(ArrayDeque<ScheduledRequest> queue) {
+    return !queue.isEmpty() && hasFreeSlot(queue.element().isWrite);
+  }
+
+  private boolean hasFreeSlot(boolean isWrite) {
+    return isWrite
+        ? activeWrites.getCount(nowNs) < WRITE_WINDOW_FACTOR * window
+        : activeReads.getCount(nowNs) < window;
+  }
+
+  private void startRequest(ScheduledRequest request) {
+    activateRequest(request);
+    request.startQueued();
+  }
+
+  private void activateRequest(ScheduledRequest request) {
+    (request.isWrite ? activeWrites : activeReads).addRequest(request, nowNs);
   }
 
   private void deferLateRequest(ScheduledRequest request) {
-    sheddingEndNs = nowNs + LiveWindow.SHEDDING_MEMORY_NS;
-    deferRequest(request);
+    sheddingEndNs = nowNs + SHEDDING_MEMORY_NS;
+    deferRequest(lateRequests, request);
   }
 
-  private void deferRequest(ScheduledRequest request) {
-    if (deferredRequests.size() >= (long) DEFERRED_REQUESTS_PER_SLOT * getWindow()) {
-      request.refuseQueued();
-    } else {
-      deferredRequests.add(request);
+  private void refuseExpiredRequests(ArrayDeque<ScheduledRequest> queue) {
+    while (!queue.isEmpty() && nowNs - queue.element().timeNs > MAX_DEFERRED_WAIT_NS) {
+      queue.remove().refuseQueued();
     }
   }
 
-  private int countFreeSlots() {
-    return getWindow() - activeRequests.getCount(nowNs);
-  }
-
-  private boolean hasLiveRequest() {
-    return !reads.isEmpty() || !writes.isEmpty();
-  }
-
-  private boolean isShedding() {
-    return nowNs < sheddingEndNs || isOverloaded();
+  private static void deferRequest(ArrayDeque<ScheduledRequest> queue, ScheduledRequest request) {
+    if (queue.size() >= MAX_DEFERRED_COUNT) {
+      request.refuseQueued();
+    } else {
+      queue.add(request);
+    }
   }
 }

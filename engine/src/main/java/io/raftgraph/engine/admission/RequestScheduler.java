@@ -18,8 +18,12 @@ public final class RequestScheduler {
   /** While requests are queued, time alone can expire one, free its slot or end a pause. */
   private static final long POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(4);
 
+  /** Bulk requests are larger than live ones. */
+  private static final int BULK_WINDOW_DIVISOR = 4;
+
   private final EngineLoop loop;
   private final ClusterLoad load;
+  private final StartBudget budget;
   private final LiveLane liveLane;
   private final BulkLane bulkLane;
 
@@ -27,36 +31,36 @@ public final class RequestScheduler {
   private final Runnable drainTask = this::drainQueues;
   private final Runnable pollTask = this::onPollTimer;
 
+  private long roundCount;
   private long nextUpdateNs;
   private boolean hasLiveRequestInPeriod;
   private boolean isDrainRequested;
   private boolean hasFreedSlot;
   private boolean isPollScheduled;
 
-  private RequestScheduler(EngineLoop loop, LiveWindow liveWindow) {
+  private RequestScheduler(EngineLoop loop) {
     this.loop = loop;
     this.load = loop.getNode().getLoad();
-    liveLane = new LiveLane(liveWindow);
+    Settings settings = loop.getSettings();
+    int window = settings.get(AdmissionSettings.MAX_ACTIVE_REQUESTS);
+    budget = new StartBudget(settings.get(AdmissionSettings.TARGET_DELAY).toNanos());
+    liveLane = new LiveLane(budget, window);
     bulkLane =
         new BulkLane(
-            AdmissionSettings.getBulkTargetDelayNs(loop.getSettings()), liveWindow.getMaxSize());
+            AdmissionSettings.getBulkTargetDelayNs(settings),
+            Math.ceilDiv(window, BULK_WINDOW_DIVISOR));
     String loopTag = Integer.toString(loop.getIndex());
-    Gauge.builder("raftgraph.admission.window", liveLane::getWindow)
-        .tags("loop", loopTag, "priority", "live")
+    Gauge.builder("raftgraph.admission.budget", budget::getSize)
+        .tag("loop", loopTag)
         .register(loop.getMeterRegistry());
-    Gauge.builder("raftgraph.admission.window", bulkLane::getWindow)
-        .tags("loop", loopTag, "priority", "bulk")
+    Gauge.builder("raftgraph.admission.bulk.window", bulkLane::getWindow)
+        .tag("loop", loopTag)
         .register(loop.getMeterRegistry());
   }
 
   /** Returns the schedulers of {@code node} by loop index. */
   public static List<RequestScheduler> createSchedulers(Node node) {
-    Settings settings = node.getConfig().settings();
-    LiveWindow liveWindow =
-        new LiveWindow(
-            settings.get(AdmissionSettings.TARGET_LATENCY).toNanos(),
-            settings.get(AdmissionSettings.MAX_ACTIVE_REQUESTS));
-    return node.getLoops().stream().map(loop -> new RequestScheduler(loop, liveWindow)).toList();
+    return node.getLoops().stream().map(RequestScheduler::new).toList();
   }
 
   /**
@@ -96,9 +100,6 @@ public final class RequestScheduler {
       hasFreedSlot = true;
       if (request.priority == RequestPriority.BULK) {
         bulkLane.onRequestEnded(request, loop.getNowNs());
-      } else {
-        liveLane.setTime(loop.getNowNs());
-        liveLane.onRequestEnded(request);
       }
       requestDrain();
     }
@@ -125,14 +126,17 @@ public final class RequestScheduler {
   private void updateWindows() {
     long nowNs = loop.getNowNs();
     liveLane.setTime(nowNs);
+    if (roundCount != loop.getRoundCount()) {
+      roundCount = loop.getRoundCount();
+      liveLane.endRound(loop.getLastRoundNs());
+    }
     if (nowNs < nextUpdateNs) {
       return;
     }
     nextUpdateNs = (nowNs / ClusterLoad.PERIOD_NS + 1) * ClusterLoad.PERIOD_NS;
     hasLiveRequestInPeriod = false;
-    liveLane.endPeriod(load.getSaturatedDelayNs(nowNs), load.arePeersOverloaded());
     bulkLane.updateWindow(nowNs, load.getDelayNs(nowNs), load.hasLiveTraffic(nowNs));
-    if (liveLane.isOverloaded() || bulkLane.isRunningUnthrottled(nowNs)) {
+    if (budget.isOverloaded() || bulkLane.isRunningUnthrottled(nowNs)) {
       load.recordOverload(nowNs);
     }
   }
@@ -154,7 +158,7 @@ public final class RequestScheduler {
     liveLane.startRequests();
     bulkLane.startRequests(loop.getNowNs());
     // A request that ended at once lets the next one start, after the sockets were polled.
-    isDrainRequested = hasFreedSlot && hasQueuedRequest();
+    isDrainRequested = liveLane.needsNextRound() || (hasFreedSlot && hasQueuedRequest());
     if (isDrainRequested) {
       loop.runNextCycle(drainTask);
     }

@@ -5,11 +5,11 @@ import io.raftgraph.protocol.wire.WireWriter;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
-import java.util.function.ToLongFunction;
 
 /**
- * The load that this node's requests meet, on its own loops and on those of its peers. Admission
- * and background work both follow it. {@link PeerProber} exchanges it with the peers. Thread-safe.
+ * The load that this node's requests meet, on its own loops and on those of its peers. Bulk
+ * requests and background work both follow it. {@link PeerProber} exchanges it with the peers.
+ * Thread-safe.
  */
 public final class ClusterLoad {
   /** The interval at which {@link #getDelayNs} changes. */
@@ -21,20 +21,15 @@ public final class ClusterLoad {
   private static final long OVERLOAD_MEMORY_NS = TimeUnit.SECONDS.toNanos(2);
 
   /** The load of one node, as its probes carry it. */
-  record Report(long delayNs, long saturatedDelayNs, boolean hasLiveTraffic, boolean isOverloaded) {
-    static final Report IDLE = new Report(0, 0, false, false);
+  record Report(long delayNs, boolean hasLiveTraffic) {
+    static final Report IDLE = new Report(0, false);
 
     static Report read(WireReader input) {
-      return new Report(
-          input.readVarint(), input.readVarint(), input.readBoolean(), input.readBoolean());
+      return new Report(input.readVarint(), input.readBoolean());
     }
 
     void write(WireWriter output) {
-      output
-          .writeVarint(delayNs)
-          .writeVarint(saturatedDelayNs)
-          .writeBoolean(hasLiveTraffic)
-          .writeBoolean(isOverloaded);
+      output.writeVarint(delayNs).writeBoolean(hasLiveTraffic);
     }
   }
 
@@ -59,11 +54,6 @@ public final class ClusterLoad {
     return Math.max(createReport(nowNs).delayNs(), peerLoad.delayNs());
   }
 
-  /** Like {@link #getDelayNs}, but ignores the loops that had time to spare. */
-  public long getSaturatedDelayNs(long nowNs) {
-    return Math.max(createReport(nowNs).saturatedDelayNs(), peerLoad.saturatedDelayNs());
-  }
-
   /** Returns whether this node or a peer has lately received a request of live priority. */
   public boolean hasLiveTraffic(long nowNs) {
     return peerLoad.hasLiveTraffic() || hasOwnLiveTraffic(nowNs);
@@ -80,24 +70,17 @@ public final class ClusterLoad {
     overloadTimeNs = nowNs;
   }
 
-  /** Returns whether at least half of the peers are {@linkplain #isOverloaded overloaded}. */
-  public boolean arePeersOverloaded() {
-    return peerLoad.isOverloaded();
-  }
-
   public boolean isOverloaded(long nowNs) {
     return nowNs - overloadTimeNs < OVERLOAD_MEMORY_NS;
   }
 
-  /** Returns the load of this node, with the delays of its slowest loop. */
+  /** Returns the load of this node, with the delay of its slowest loop. */
   Report createReport(long nowNs) {
     long delayNs = 0;
-    long saturatedDelayNs = 0;
     for (LoopDelay loopDelay : loopDelays) {
       delayNs = Math.max(delayNs, loopDelay.getDelayNs(nowNs));
-      saturatedDelayNs = Math.max(saturatedDelayNs, loopDelay.getSaturatedDelayNs(nowNs));
     }
-    return new Report(delayNs, saturatedDelayNs, hasOwnLiveTraffic(nowNs), isOverloaded(nowNs));
+    return new Report(delayNs, hasOwnLiveTraffic(nowNs));
   }
 
   private boolean hasOwnLiveTraffic(long nowNs) {
@@ -105,17 +88,10 @@ public final class ClusterLoad {
   }
 
   void setPeerReports(List<Report> reports) {
+    long[] delaysNs = reports.stream().mapToLong(Report::delayNs).sorted().toArray();
     peerLoad =
         new Report(
-            computeLowerMedian(reports, Report::delayNs),
-            computeLowerMedian(reports, Report::saturatedDelayNs),
-            reports.stream().anyMatch(Report::hasLiveTraffic),
-            2 * reports.stream().filter(Report::isOverloaded).count() >= reports.size());
-  }
-
-  private static long computeLowerMedian(List<Report> reports, ToLongFunction<Report> getValue) {
-    return reports.isEmpty()
-        ? 0
-        : reports.stream().mapToLong(getValue).sorted().toArray()[(reports.size() - 1) / 2];
+            delaysNs.length == 0 ? 0 : delaysNs[(delaysNs.length - 1) / 2],
+            reports.stream().anyMatch(Report::hasLiveTraffic));
   }
 }

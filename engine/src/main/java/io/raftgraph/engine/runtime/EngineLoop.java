@@ -333,6 +333,15 @@ public final class EngineLoop implements Executor {
     }
   }
 
+  /** Returns the number of {@linkplain LoopDelay rounds} that have ended. */
+  public long getRoundCount() {
+    return delay.getRoundCount();
+  }
+
+  public long getLastRoundNs() {
+    return delay.getLastRoundNs();
+  }
+
   private void queueRoundEnd() {
     runAfterOutput(roundEndTask);
   }

@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
  * <p>Utilization cannot replace this, because a loop with more load runs longer and more efficient
  * cycles: it is over 90% busy at half of its capacity. See journal/admission.md.
  *
- * <p>Owned by the loop; any thread may call the getters.
+ * <p>Owned by the loop; any thread may call {@link #getDelayNs}.
  */
 final class LoopDelay {
   static final long PERIOD_NS = TimeUnit.MILLISECONDS.toNanos(25);
@@ -21,15 +21,12 @@ final class LoopDelay {
   private static final long MAX_SAMPLE_AGE_NS = 4 * PERIOD_NS;
   private static final long NO_ROUND = -1;
 
-  /** Of wall time, so it includes the time that other processes take. It excludes the poll. */
-  private static final double MIN_SATURATED_SHARE = 0.7;
-
   private long roundStartNs = NO_ROUND;
   private double weightedSum;
-  private long busyNs;
+  private long roundCount;
+  private long lastRoundNs;
   private volatile long periodStartNs;
   private volatile long delayNs;
-  private volatile boolean isSaturated;
 
   /** Starts a round, unless one is in progress. */
   void beginRound(long nowNs) {
@@ -42,14 +39,13 @@ final class LoopDelay {
     long roundNs = roundStartNs == NO_ROUND ? 0 : nowNs - roundStartNs;
     roundStartNs = NO_ROUND;
     weightedSum += (double) roundNs * Math.min(roundNs, MAX_ROUND_NS);
-    busyNs += roundNs;
+    roundCount++;
+    lastRoundNs = roundNs;
     long elapsedNs = nowNs - periodStartNs;
     if (elapsedNs >= PERIOD_NS) {
       delayNs = (long) (weightedSum / elapsedNs);
       periodStartNs = nowNs;
-      isSaturated = busyNs >= MIN_SATURATED_SHARE * elapsedNs;
       weightedSum = 0;
-      busyNs = 0;
     }
   }
 
@@ -58,8 +54,11 @@ final class LoopDelay {
     return nowNs - periodStartNs > MAX_SAMPLE_AGE_NS ? 0 : delayNs;
   }
 
-  /** Like {@link #getDelayNs}, but 0 if the loop had time to spare. */
-  long getSaturatedDelayNs(long nowNs) {
-    return isSaturated ? getDelayNs(nowNs) : 0;
+  long getRoundCount() {
+    return roundCount;
+  }
+
+  long getLastRoundNs() {
+    return lastRoundNs;
   }
 }

@@ -24,6 +24,14 @@ public final class PeerHealth {
   /** The {@link Platform#getUtilization utilization} from which a node takes no further load. */
   private static final double SATURATED_UTILIZATION = 0.85;
 
+  /** The smoothed {@link LoopDelay} from which the same holds. */
+  private static final long SATURATED_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(1);
+
+  /** Outlasts the smoothing of the round trips, which still show an overload that has ended. */
+  private static final long SATURATION_MEMORY_NS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final int DELAY_SMOOTHING_DIVISOR = 8;
+
   /** Shorter slow periods are common on shared machines, and need no operator. */
   private static final long REPORT_DELAY_NS = TimeUnit.SECONDS.toNanos(10);
 
@@ -39,6 +47,8 @@ public final class PeerHealth {
   /** When this node became slow, or {@link PeerRecord#NEVER} while it is healthy. */
   private volatile long slowSinceNs = PeerRecord.NEVER;
 
+  private long smoothedDelayNs;
+  private volatile long longDelayTimeNs = PeerRecord.NEVER;
   private volatile double peakRatio;
   private volatile boolean isOwnNodeCold = true;
 
@@ -111,15 +121,22 @@ public final class PeerHealth {
 
   boolean isSaturated(int nodeId) {
     if (nodeId == ownNodeId) {
-      // Other processes can keep the utilization low, and so can admission itself.
+      // Other processes can keep the utilization low.
+      long nowNs = platform.getMonotonicTimeNs();
       return platform.getUtilization() >= SATURATED_UTILIZATION
-          || load.isOverloaded(platform.getMonotonicTimeNs());
+          || nowNs - longDelayTimeNs < SATURATION_MEMORY_NS
+          || load.isOverloaded(nowNs);
     }
     PeerRecord record = findRecord(nodeId);
     return record != null && record.isSaturated;
   }
 
-  void sampleWarmUp(long nowNs) {
+  void sampleOwnLoad(long nowNs) {
+    smoothedDelayNs +=
+        (load.createReport(nowNs).delayNs() - smoothedDelayNs) / DELAY_SMOOTHING_DIVISOR;
+    if (smoothedDelayNs >= SATURATED_DELAY_NS) {
+      longDelayTimeNs = nowNs;
+    }
     isOwnNodeCold = isOwnNodeCold && platform.isWarmingUp();
     if (!isOwnNodeCold && platform.isBusy()) {
       warmLoadTimeNs = nowNs;

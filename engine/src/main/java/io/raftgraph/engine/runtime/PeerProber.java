@@ -177,7 +177,7 @@ final class PeerProber implements Topology.Listener {
 
   private void tick() {
     boolean wasCold = health.isCold(loop.getNodeId());
-    health.sampleWarmUp(loop.getNowNs());
+    health.sampleOwnLoad(loop.getNowNs());
     if (wasCold && !health.isCold(loop.getNodeId())) {
       LOG.info("This node is warm");
     }

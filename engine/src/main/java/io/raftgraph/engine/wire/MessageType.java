@@ -85,7 +85,7 @@ public enum MessageType {
       3,
       1,
       fields(
-          "timeNs:varint ratioPercent:varint isSlow:boolean isSaturated:boolean isCold:boolean delayNs:varint saturatedDelayNs:varint hasLiveTraffic:boolean isOverloaded:boolean"),
+          "timeNs:varint ratioPercent:varint isSlow:boolean isSaturated:boolean isCold:boolean delayNs:varint hasLiveTraffic:boolean"),
       Flag.UNPROBED),
   PROBE_REPLY(4, 1, fields("probeTimeNs:varint"), Flag.UNPROBED),
   RELAY_FORWARD(6, 1, fields("targetNode:varint isBulk:boolean batch:rest")),

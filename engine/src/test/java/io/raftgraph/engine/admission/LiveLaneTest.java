@@ -2,10 +2,10 @@ package io.raftgraph.engine.admission;
 
 import static io.raftgraph.engine.admission.RequestPriority.DEFERRED;
 import static io.raftgraph.engine.admission.RequestPriority.LIVE;
+import static io.raftgraph.engine.admission.StartBudget.INITIAL_SIZE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.raftgraph.engine.runtime.ClusterLoad;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -15,135 +15,131 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class LiveLaneTest {
   private static final long MILLISECOND_NS = 1_000_000;
-  private static final int MAX_WINDOW = 100;
+  private static final long TARGET_NS = 3 * MILLISECOND_NS;
+  private static final int WINDOW = 1000;
 
-  private final LiveLane lane = new LiveLane(new LiveWindow(18 * MILLISECOND_NS, MAX_WINDOW));
+  private final StartBudget budget = new StartBudget(TARGET_NS);
+  private final LiveLane lane = new LiveLane(budget, WINDOW);
   private final List<FakeRequest> activeRequests = new ArrayList<>();
   private long nowNs;
-  private int excessCountPerPeriod;
 
   @Test
-  void burstIsServedInArrivalOrderAndWritesBypassIt() {
-    submitReads(MAX_WINDOW);
+  void burstIsServedInArrivalOrderInTheNextRound() {
+    submitReads(INITIAL_SIZE);
     FakeRequest first = submitRequest(LIVE, 1, false);
     advanceTime(1);
     FakeRequest second = submitRequest(LIVE, 63, false);
-    FakeRequest write = submitRequest(LIVE, 1, true);
-    assertThat(activeRequests).contains(write).doesNotContain(first, second);
+    assertThat(activeRequests).hasSize(INITIAL_SIZE);
+    assertThat(lane.needsNextRound()).isTrue();
 
-    finishRequests();
-    lane.startRequests();
+    endRound(TARGET_NS);
 
-    assertThat(activeRequests).containsExactly(first, second);
+    assertThat(activeRequests).endsWith(first, second);
+    assertThat(budget.isOverloaded()).isFalse();
+  }
+
+  @Test
+  void fullWindowOfReadsDelaysNoWriteAndIsNoOverload() {
+    for (int round = 0; round < 80; round++) {
+      submitReads(WINDOW / 20);
+      endRound(MILLISECOND_NS);
+    }
+
+    assertThat(activeRequests).hasSize(WINDOW);
+    assertThat(activeRequests).contains(submitRequest(LIVE, 1, true));
+    assertThat(lane.needsNextRound()).isFalse();
+    assertThat(budget.getSize()).isEqualTo(INITIAL_SIZE);
   }
 
   @Test
   void stalledRequestsLeaveTheWindow() {
-    submitReads(MAX_WINDOW);
+    for (int round = 0; round < 10; round++) {
+      submitReads(WINDOW / 10);
+      endRound(MILLISECOND_NS);
+    }
     advanceTime(2 * ActiveCount.EPOCH_NS);
 
     assertThat(activeRequests).contains(submitRequest(LIVE, 1, false));
   }
 
   @ParameterizedTest
-  @CsvSource({"20, 0, 20", "20, 5, 5", "5, 5, 20"})
-  void windowStaysUnlessBothLatencyAndDelayAreHighForLong(
-      int periodCount, int delayMs, int latencyMs) {
-    runPeriods(periodCount, delayMs, latencyMs);
+  @CsvSource({"5, 550, 650", "100, 28, 36", "1000, 8, 8"})
+  void budgetOfASaturatedLoopFollowsTheCostOfARequest(int costUs, int minSize, int maxSize) {
+    for (int round = 0; round < 100; round++) {
+      submitReads(WINDOW);
+      long roundNs = activeRequests.size() * 1000L * costUs;
+      finishRequests();
+      endRound(roundNs);
+    }
 
-    assertThat(lane.getWindow()).isEqualTo(MAX_WINDOW);
+    assertThat(budget.getSize()).isBetween(minSize, maxSize);
+    assertThat(budget.isOverloaded()).isTrue();
   }
 
   @Test
-  void windowShrinksInAnOverloadAndReturnsAfterIt() {
-    runPeriods(60, 5, 21);
-    assertThat(lane.getWindow()).isLessThan(MAX_WINDOW * 2 / 3);
-    assertThat(lane.isOverloaded()).isTrue();
+  void budgetReturnsWithinMillisecondsAfterPausesOfTheLoop() {
+    for (int round = 0; round < 100; round++) {
+      endRound(10 * TARGET_NS);
+    }
+    assertThat(budget.isOverloaded()).isFalse();
 
-    runPeriods(10, 0, 5);
-    assertThat(lane.getWindow()).isEqualTo(MAX_WINDOW);
-    assertThat(lane.isOverloaded()).isFalse();
+    submitReads(WINDOW);
+    for (int round = 0; round < 15; round++) {
+      endRound(TARGET_NS / 10);
+    }
+
+    assertThat(activeRequests).hasSize(WINDOW);
   }
 
   @Test
-  void unreachableTargetKeepsALargerWindow() {
-    runPeriods(60, 5, 21);
-    int window = lane.getWindow();
-
-    runPeriods(1, 5, 25);
-
-    assertThat(lane.getWindow()).isGreaterThan(window);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"0, false", "300, true"})
-  void latencyBelowTheTargetIsLoweredOnlyIfManyRequestsAreShedAnyway(
-      int excessCount, boolean isReduced) {
-    runPeriods(10, 5, 24);
-    excessCountPerPeriod = excessCount;
-
-    runPeriods(60, 5, 15);
-
-    assertThat(lane.getWindow() < MAX_WINDOW).isEqualTo(isReduced);
-    assertThat(lane.getWindow()).isGreaterThan(MAX_WINDOW / 3);
-  }
-
-  @Test
-  void overloadedLaneStartsTheHighestRanksOfReadsAndWritesAndSomeDeferredRequests() {
-    runPeriods(60, 5, 21);
-    for (int rank = 1; rank <= 63; rank++) {
-      submitRequest(LIVE, rank, false);
-      submitRequest(LIVE, rank, true);
+  void overloadedLaneStartsTheHighestRanksOfReadsAndWritesAndOneRetry() {
+    submitReads(INITIAL_SIZE + 1);
+    advanceTime(LiveLane.MAX_LIVE_WAIT_NS);
+    finishRequests();
+    for (int index = 0; index < 63 * 4; index++) {
+      submitRequest(LIVE, 1 + index % 63, false);
+      submitRequest(LIVE, 1 + index % 63, true);
       submitRequest(DEFERRED, 63, false);
     }
 
-    lane.startRequests();
+    endRound(TARGET_NS);
 
-    assertThat(activeRequests).hasSize(lane.getWindow()).allMatch(request -> request.rank > 15);
-    assertThat(activeRequests).filteredOn(request -> request.isWrite).hasSizeBetween(12, 16);
-    assertThat(activeRequests)
-        .filteredOn(request -> request.priority == DEFERRED)
-        .hasSizeBetween(3, 4);
+    assertThat(activeRequests).hasSize(budget.getSize() + 1).allMatch(request -> request.rank > 35);
+    assertThat(activeRequests).filteredOn(request -> request.isWrite).hasSize(budget.getSize() / 4);
+    assertThat(activeRequests).filteredOn(request -> request.priority == DEFERRED).hasSize(1);
   }
 
   @Test
-  void lateRequestYieldsToNewOnes() {
-    submitReads(MAX_WINDOW);
+  void lateRequestsYieldToNewOnesAndGetTheRestOfTheBudget() {
+    submitReads(INITIAL_SIZE);
     List<FakeRequest> lateRequests = submitReads(2);
-    advanceTime(LiveLane.MAX_LIVE_WAIT_NS + 1);
+    advanceTime(LiveLane.MAX_LIVE_WAIT_NS);
     FakeRequest recent = submitRequest(LIVE, 1, false);
-
     finishRequests();
-    lane.startRequests();
 
-    // The first has the turn of deferred requests.
-    assertThat(activeRequests).containsExactly(lateRequests.get(0), recent, lateRequests.get(1));
+    endRound(TARGET_NS);
+
+    assertThat(activeRequests).containsExactly(recent, lateRequests.get(0), lateRequests.get(1));
   }
 
   @Test
-  void deferredRequestsAreRefusedAtOnceBeyondTheirLimitAndOtherwiseAfterTheirTimeout() {
+  void retriesAreRefusedAtOnceBeyondTheirLimitAndOtherwiseAfterTheirTimeout() {
     List<FakeRequest> requests =
-        IntStream.range(0, 9 * MAX_WINDOW)
+        IntStream.range(0, LiveLane.MAX_DEFERRED_COUNT + 10)
             .mapToObj(_ -> submitRequest(DEFERRED, 1, false))
             .toList();
-    assertThat(requests).filteredOn(request -> request.isRefused).hasSize(MAX_WINDOW);
+    assertThat(requests).filteredOn(request -> request.isRefused).hasSize(10);
 
-    advanceTime(LiveLane.MAX_DEFERRED_WAIT_NS + 1);
-    lane.startRequests();
+    endRound(LiveLane.MAX_DEFERRED_WAIT_NS + 1);
 
     assertThat(requests).allMatch(request -> request.isRefused);
     assertThat(lane.hasQueuedRequest()).isFalse();
   }
 
-  private void runPeriods(int periodCount, int delayMs, int latencyMs) {
-    for (int period = 0; period < periodCount; period++) {
-      submitReads(lane.getWindow() + excessCountPerPeriod);
-      lane.startRequests();
-      advanceTime(latencyMs * MILLISECOND_NS);
-      finishRequests();
-      advanceTime(ClusterLoad.PERIOD_NS - latencyMs * MILLISECOND_NS);
-      lane.endPeriod(delayMs * MILLISECOND_NS, true);
-    }
+  private void endRound(long roundNs) {
+    advanceTime(roundNs);
+    lane.endRound(roundNs);
+    lane.startRequests();
   }
 
   @CanIgnoreReturnValue
@@ -164,10 +160,7 @@ class LiveLaneTest {
   }
 
   private void finishRequests() {
-    for (FakeRequest request : activeRequests) {
-      request.activeCount.removeRequest(request);
-      lane.onRequestEnded(request);
-    }
+    activeRequests.forEach(request -> request.activeCount.removeRequest(request));
     activeRequests.clear();
   }
 

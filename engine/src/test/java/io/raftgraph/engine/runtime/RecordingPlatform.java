@@ -40,7 +40,7 @@ public final class RecordingPlatform implements Platform {
     PeerRecord peer = new PeerRecord(nodeId);
     peer.setCold(true, nowNs);
     loop.getNode().getPeerHealth().setRecords(List.of(peer));
-    loop.getNode().getPeerHealth().sampleWarmUp(nowNs);
+    loop.getNode().getPeerHealth().sampleOwnLoad(nowNs);
   }
 
   @Override

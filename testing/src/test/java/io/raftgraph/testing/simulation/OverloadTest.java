@@ -17,6 +17,7 @@ import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.protocol.v1.WriteRequest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -37,6 +38,7 @@ class OverloadTest {
     int timelyCheckCount;
     int timelyWriteCount;
     int pendingCount;
+    final LongSummaryStatistics latenciesNs = new LongSummaryStatistics();
     final List<ErrorCode> errors = new ArrayList<>();
   }
 
@@ -68,7 +70,9 @@ class OverloadTest {
         assertThat(normal.timelyWriteCount).isGreaterThan(NORMAL_RATE * 98 / 100);
       }
       for (Outcomes overload : overloads) {
-        assertThat(overload.errors).containsOnly(ErrorCode.OVERLOADED);
+        assertThat(overload.errors)
+            .isSubsetOf(ErrorCode.OVERLOADED)
+            .hasSizeLessThan(2 * NORMAL_RATE);
         assertThat(overload.pendingCount).isZero();
         assertThat(overload.timelyCheckCount).isGreaterThan(NORMAL_RATE * 8 / 10);
         assertThat(overload.timelyWriteCount).isGreaterThan(NORMAL_RATE * 8 / 10);
@@ -98,10 +102,41 @@ class OverloadTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 10, 15})
+  void busyClusterRefusesNothingAndRecoversFromAStallAtAnyNetworkDelay(long networkDelayMs) {
+    try (SimulatedCluster _ = startCluster(1, networkDelayMs * MILLISECOND_NS)) {
+      Outcomes light = runPayments(NORMAL_RATE);
+      Outcomes before = runPayments(4 * NORMAL_RATE);
+      cluster.getMachines().forEach(machine -> machine.cpuStepNs = 10 * CPU_STEP_NS);
+      scheduler.schedule(
+          100 * MILLISECOND_NS,
+          () -> cluster.getMachines().forEach(machine -> machine.cpuStepNs = CPU_STEP_NS));
+      Outcomes stalled = runPayments(4 * NORMAL_RATE);
+      Outcomes recovering = runPayments(4 * NORMAL_RATE);
+      Outcomes after = runPayments(4 * NORMAL_RATE);
+      scheduler.runFor(2 * SECOND_NS);
+
+      for (Outcomes outcomes : List.of(before, stalled, recovering, after)) {
+        assertThat(outcomes.errors).isEmpty();
+        assertThat(outcomes.pendingCount).isZero();
+      }
+      for (Outcomes outcomes : List.of(before, after)) {
+        assertThat(outcomes.latenciesNs.getAverage())
+            .isLessThan(1.2 * light.latenciesNs.getAverage() + 15 * MILLISECOND_NS);
+      }
+    }
+  }
+
   private SimulatedCluster startCluster(long seed) {
+    return startCluster(seed, 100 * MICROSECOND_NS);
+  }
+
+  private SimulatedCluster startCluster(long seed, long networkDelayNs) {
     scheduler = new Scheduler(new SplittableRandom(seed));
-    long delayNs = 100 * MICROSECOND_NS;
-    Profile profile = new Profile(4, 8, 3, 0, 0, delayNs, delayNs, 0, List.of(), Map.of());
+    long diskDelayNs = 100 * MICROSECOND_NS;
+    Profile profile =
+        new Profile(4, 8, 3, 0, 0, networkDelayNs, diskDelayNs, 0, List.of(), Map.of());
     cluster = new SimulatedCluster(scheduler, profile, new Coverage());
     scheduler.runFor(3 * SECOND_NS);
     cluster.getMachines().forEach(machine -> machine.cpuStepNs = CPU_STEP_NS);
@@ -140,6 +175,7 @@ class OverloadTest {
         rank,
         result -> {
           outcomes.pendingCount--;
+          outcomes.latenciesNs.accept(scheduler.getNowNs() - startNs);
           if (result instanceof ErrorDetail error) {
             outcomes.errors.add(error.getCode());
           } else if (scheduler.getNowNs() - startNs <= LATENCY_LIMIT_NS) {
