@@ -26,6 +26,7 @@
     <module>bulk</module>
     <module>bench</module>
     <module>cli</module>
+    <module>kafka</module>
     <module>examples</module>
     <module>testing</module>
   </modules>
@@ -35,6 +36,7 @@
     <maven.compiler.release>25</maven.compiler.release>
     <protobuf.version>4.36.2</protobuf.version>
     <grpc.version>1.85.1</grpc.version>
+    <kafka.version>4.4.0</kafka.version>
     <!-- Records carry encoded bytes and are not compared; enum ordinals index dispatch tables;
          Netty returns a future from every write. -->
     <errorprone.options>-XepExcludedPaths:.*/generated-(test-)?sources/.* -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:FutureReturnValueIgnored:OFF -Xep:StringSplitter:OFF</errorprone.options>

@@ -25,6 +25,7 @@ class ArchitectureTest {
       List.of(
           "protocol",
           "client",
+          "kafka",
           "raft",
           "storage",
           "graph",
@@ -52,6 +53,7 @@ class ArchitectureTest {
   @CsvSource({
     "protocol, ''",
     "client, protocol",
+    "kafka, protocol client",
     "raft, ''",
     "storage, ''",
     "graph, protocol storage",

@@ -1,0 +1,119 @@
+package io.raftgraph.kafka;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.connect.data.Schema;
+import org.apache.kafka.connect.source.SourceRecord;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns events into records with offsets. Connect stores an offset only with a record, so a token
+ * that advances without one is published as a heartbeat. Owned by the task's thread.
+ */
+final class RecordSequencer {
+  static final long HEARTBEAT_INTERVAL_MS = 10_000;
+
+  private static final class ShardState {
+    final Map<String, ?> partition;
+    long recordCount;
+    long nextHeartbeatMs = Long.MIN_VALUE;
+    @Nullable String publishedToken;
+
+    /** A token after {@link #publishedToken}. */
+    @Nullable String unpublishedToken;
+
+    ShardState(int shard) {
+      partition = ShardOffset.createPartition(shard);
+    }
+  }
+
+  private record PendingFlush(
+      Map<Integer, Long> recordCounts, CompletableFuture<@Nullable Void> result) {}
+
+  private final String topic;
+  private final String filter;
+  private final Map<Integer, ShardState> shards = new HashMap<>();
+  private final Queue<PendingFlush> pendingFlushes = new ArrayDeque<>();
+  private List<SourceRecord> records = new ArrayList<>();
+
+  RecordSequencer(String topic, String filter, Map<Integer, ShardOffset> storedOffsets) {
+    this.topic = topic;
+    this.filter = filter;
+    storedOffsets.forEach(
+        (shard, offset) -> {
+          ShardState state = getState(shard);
+          state.recordCount = offset.recordCount();
+          state.publishedToken = filter.equals(offset.filter()) ? offset.token() : null;
+        });
+  }
+
+  void addValue(int shard, String token, Map<String, @Nullable Object> value, long nowMs) {
+    ShardState state = getState(shard);
+    state.publishedToken = token;
+    state.unpublishedToken = null;
+    state.nextHeartbeatMs = nowMs + HEARTBEAT_INTERVAL_MS;
+    Map<String, ?> offset = new ShardOffset(token, filter, ++state.recordCount).toMap();
+    // Equal keys share a partition, which keeps the shard's order.
+    records.add(
+        new SourceRecord(state.partition, offset, topic, Schema.INT32_SCHEMA, shard, null, value));
+  }
+
+  void addPosition(int shard, String token, long nowMs) {
+    ShardState state = getState(shard);
+    state.unpublishedToken = token.equals(state.publishedToken) ? null : token;
+    if (nowMs >= state.nextHeartbeatMs) {
+      publishPosition(shard, state, nowMs);
+    }
+  }
+
+  /** Completes {@code result} once {@link #completeFlushes} has seen all present positions. */
+  void addFlush(CompletableFuture<@Nullable Void> result, long nowMs) {
+    Map<Integer, Long> recordCounts = new HashMap<>();
+    shards.forEach(
+        (shard, state) -> {
+          publishPosition(shard, state, nowMs);
+          recordCounts.put(shard, state.recordCount);
+        });
+    pendingFlushes.add(new PendingFlush(recordCounts, result));
+  }
+
+  boolean hasPendingFlushes() {
+    return !pendingFlushes.isEmpty();
+  }
+
+  void completeFlushes(Map<Integer, ShardOffset> storedOffsets) {
+    while (hasPendingFlushes() && isStored(pendingFlushes.element(), storedOffsets)) {
+      pendingFlushes.remove().result().complete(null);
+    }
+  }
+
+  List<SourceRecord> removeRecords() {
+    List<SourceRecord> removedRecords = records;
+    records = new ArrayList<>();
+    return removedRecords;
+  }
+
+  private static boolean isStored(PendingFlush flush, Map<Integer, ShardOffset> storedOffsets) {
+    return flush.recordCounts().entrySet().stream()
+        .allMatch(
+            entry -> {
+              ShardOffset stored = storedOffsets.get(entry.getKey());
+              return (stored == null ? 0 : stored.recordCount()) >= entry.getValue();
+            });
+  }
+
+  private void publishPosition(int shard, ShardState state, long nowMs) {
+    if (state.unpublishedToken != null) {
+      addValue(shard, state.unpublishedToken, RecordValues.createMarker("heartbeat", shard), nowMs);
+    }
+  }
+
+  private ShardState getState(int shard) {
+    return shards.computeIfAbsent(shard, ShardState::new);
+  }
+}
