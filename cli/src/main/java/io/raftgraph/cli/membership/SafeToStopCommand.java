@@ -17,7 +17,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "safe-to-stop",
     description =
-        "Exit with 0 if every shard keeps a caught-up majority without the given nodes, and no other node is warming up under load.")
+        "Exit with 0 if every shard keeps a caught-up majority without the given nodes, and no other node is warming up under load, or building the traversal index that must take over.")
 public final class SafeToStopCommand implements Callable<Integer> {
   @Option(
       names = "--node",
@@ -55,6 +55,11 @@ public final class SafeToStopCommand implements Callable<Integer> {
   private static String describeResponse(SafeToStopResponse response, int shardCount) {
     if (response.getSafe()) {
       return "Safe to stop.";
+    }
+    if (response.getShardsAtRiskCount() == 0 && response.getBuildingIndexNodesCount() > 0) {
+      return "Not safe to stop yet: the nodes "
+          + response.getBuildingIndexNodesList()
+          + " are still building their traversal index.";
     }
     return response.getShardsAtRiskCount() > 0
         ? "Not safe to stop: "

@@ -17,6 +17,7 @@ import io.raftgraph.protocol.v1.TraversalIndexStatus;
 import io.raftgraph.protocol.v1.TraversalIndexStatus.State;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -52,6 +53,12 @@ final class IndexController {
   private IndexLayout layout = IndexLayout.EMPTY;
   private @Nullable LiveIndex live;
   private long buildTimeNs;
+
+  /** The round that the last tick has requested. */
+  private long tickRound;
+
+  private boolean isQueryingStates;
+
   private volatile TraversalIndexStatus status;
 
   /**
@@ -102,10 +109,20 @@ final class IndexController {
     return live;
   }
 
-  /** Drops the present index first, because the memory may not hold both. */
+  /**
+   * A ready index keeps answering what it covers until it is this node's turn. It is then dropped
+   * first, because the memory may not hold both.
+   */
   void replaceLayout(IndexLayout newLayout) {
     layout = newLayout;
-    replaceIndex(!newLayout.isEmpty());
+    if (newLayout.isEmpty() || (status.getState() != State.READY && !hasDeclaredIndex())) {
+      replaceIndex(!newLayout.isEmpty());
+    }
+  }
+
+  /** Returns the state of the index of the declared layout. */
+  State getDeclaredState() {
+    return live == null || hasDeclaredIndex() ? status.getState() : State.BUILDING;
   }
 
   /** The loops and the background tasks must have stopped. */
@@ -116,14 +133,54 @@ final class IndexController {
   private void tick() {
     if (live != null && !live.isFed()) {
       LOG.warn("Dropped the traversal index: it needs more than {} bytes", memoryLimitBytes);
-      replaceIndex(false);
+      replaceIndex(!hasDeclaredIndex());
     } else if (live != null) {
-      live.requestRound(loop.getNowNs() - TICK_INTERVAL_NS / 2);
       live.updateRoundTrip();
       updateStatus();
+      tickRound = loop.getNowNs() - TICK_INTERVAL_NS / 2;
+      live.requestRound(tickRound);
+      awaitRebuildTurn();
     } else if (!layout.isEmpty() && loop.getNowNs() - buildTimeNs > MEMORY_RETRY_DELAY_NS) {
       replaceIndex(true);
     }
+  }
+
+  private boolean hasDeclaredIndex() {
+    return live != null && live.getLayout().equals(layout);
+  }
+
+  /** Replaces an index of an earlier layout once no other node precedes this one. */
+  private void awaitRebuildTurn() {
+    if (hasDeclaredIndex() || isQueryingStates) {
+      return;
+    }
+    isQueryingStates = true;
+    IndexLayout queriedLayout = layout;
+    IndexStates.query(
+        loop,
+        queriedLayout,
+        states -> {
+          isQueryingStates = false;
+          if (live != null
+              && layout.equals(queriedLayout)
+              && !hasDeclaredIndex()
+              && (status.getState() != State.READY || !hasPredecessor(states))) {
+            replaceIndex(true);
+          }
+        });
+  }
+
+  /** Nodes that still answer with an earlier layout take their turns in the order of their ids. */
+  private boolean hasPredecessor(Map<Integer, State> states) {
+    List<Integer> readyNodes = node.getIndexNodes().listReadyNodes();
+    return states.entrySet().stream()
+        .filter(entry -> entry.getValue() == State.BUILDING && entry.getKey() != loop.getNodeId())
+        .anyMatch(
+            entry -> entry.getKey() < loop.getNodeId() || !readyNodes.contains(entry.getKey()));
+  }
+
+  private long getTimelyRound(LiveIndex index) {
+    return tickRound - Math.max(TICK_INTERVAL_NS, 2 * index.getRoundTripNs());
   }
 
   private void replaceIndex(boolean buildsIndex) {
@@ -152,7 +209,7 @@ final class IndexController {
     State previousState = status.getState();
     TraversalIndexStatus.Builder next =
         live != null
-            ? live.describe(loop.getNowNs())
+            ? live.describe(loop.getNowNs(), getTimelyRound(live))
             : TraversalIndexStatus.newBuilder()
                 .setState(layout.isEmpty() ? State.UNDECLARED : State.MEMORY_LIMIT);
     status = next.setMemoryLimitBytes(memoryLimitBytes).build();

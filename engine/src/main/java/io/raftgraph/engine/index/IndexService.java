@@ -1,7 +1,6 @@
 package io.raftgraph.engine.index;
 
 import io.raftgraph.engine.background.BackgroundScheduler;
-import io.raftgraph.engine.background.BackgroundScheduler.Priority;
 import io.raftgraph.engine.clock.UptimeClock;
 import io.raftgraph.engine.index.feed.IndexCheckpointer;
 import io.raftgraph.engine.index.feed.LiveIndex;
@@ -72,16 +71,20 @@ public final class IndexService {
     long loopRate = Math.ceilDiv(settings.get(IndexSettings.BUILD_RATE), node.getLoops().size());
     int pageBytes = (int) Math.min(MAX_PAGE_BYTES, settings.get(IndexSettings.PAGE_SIZE));
     source = new FeedSource(node, replicas);
+    long checkpointRate = settings.get(ShardSettings.CHECKPOINT_RATE);
     checkpointer =
         new IndexCheckpointer(
             controlLoop,
-            scheduler.createSerialQueue(
-                Priority.CHECKPOINT, settings.get(ShardSettings.CHECKPOINT_RATE)),
+            scheduler,
+            new IndexCheckpointer.Rates(
+                Math.max(checkpointRate, settings.get(IndexSettings.BUILD_RATE)),
+                checkpointRate,
+                settings.get(IndexSettings.HOLDS_REPLICAS)),
             spareDiskBytes);
     checkpointIntervalNs = settings.get(IndexSettings.CHECKPOINT_INTERVAL).toNanos();
     boolean isIndexNode = settings.get(IndexSettings.IS_INDEX_NODE);
     for (EngineLoop loop : node.getLoops()) {
-      HistoryHandler.install(loop, replicas.get(loop), scheduler, loopRate, pageBytes);
+      HistoryHandler.install(loop, replicas.get(loop), source, scheduler, loopRate, pageBytes);
       readsByLoop.add(new IndexReads(loop));
       if (isIndexNode) {
         indexLoops.add(new IndexLoop(loop, readsByLoop.getLast(), () -> getErasureTimeoutNs(loop)));
@@ -144,12 +147,11 @@ public final class IndexService {
 
   private TraversalIndexStatus.State getState(long layoutFingerprint) {
     updateLayout();
-    TraversalIndexStatus status = node.getIndexNodes().getOwnStatus();
-    if (status == null) {
+    if (controller == null) {
       return TraversalIndexStatus.State.UNDECLARED;
     }
     return layoutFingerprint == layout.getFingerprint()
-        ? status.getState()
+        ? controller.getDeclaredState()
         : TraversalIndexStatus.State.BUILDING;
   }
 

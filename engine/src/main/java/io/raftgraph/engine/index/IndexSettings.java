@@ -25,12 +25,12 @@ public final class IndexSettings {
       Setting.ofSize(
               "index.build.rate",
               "256MiB",
-              "Per node and second: the rows, and as much of the logs, that it reads for the traversal indexes that are being built or catching up.")
+              "Per node and second: the rows, and as much of the logs, that it reads for the traversal indexes that are being built or catching up. An index node also writes its first checkpoints at this rate.")
           .requirePositive();
   public static final Setting<Long> PAGE_SIZE =
       Setting.ofSize(
               "index.page.size",
-              "256KiB",
+              "1MiB",
               "The rows or log entries that a node reads at once for such an index, up to 4MiB.")
           .requirePositive();
   public static final Setting<Duration> CHECKPOINT_INTERVAL =

@@ -5,16 +5,22 @@ import io.raftgraph.engine.retention.ClusterCapacity;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.RequestContext;
 import io.raftgraph.engine.shard.Replicas;
+import io.raftgraph.protocol.v1.NodeStatus;
 import io.raftgraph.protocol.v1.SafeToStopRequest;
 import io.raftgraph.protocol.v1.SafeToStopResponse;
 import io.raftgraph.protocol.v1.ShardPlacement;
 import io.raftgraph.protocol.v1.StatusResponse;
+import io.raftgraph.protocol.v1.TraversalIndexStatus.State;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
-/** Answers one {@link SafeToStopRequest}: probes every group, and then looks for cold nodes. */
+/**
+ * Answers one {@link SafeToStopRequest}: probes every group, and then looks for cold nodes and
+ * unfinished indexes.
+ */
 final class SafeToStopCheck {
   private final StatusService statusService;
   private final Set<Integer> stoppedNodes;
@@ -85,11 +91,24 @@ final class SafeToStopCheck {
             .distinct()
             .sorted()
             .toList();
+    List<Integer> buildingNodes =
+        listIndexNodes(status, State.READY).anyMatch(stoppedNodes::contains)
+            ? listIndexNodes(status, State.BUILDING)
+                .filter(nodeId -> !stoppedNodes.contains(nodeId))
+                .toList()
+            : List.of();
     context.respond(
         SafeToStopResponse.newBuilder()
-            .setSafe(shardsAtRisk.isEmpty() && coldNodes.isEmpty())
+            .setSafe(shardsAtRisk.isEmpty() && coldNodes.isEmpty() && buildingNodes.isEmpty())
+            .addAllBuildingIndexNodes(buildingNodes)
             .addAllColdNodes(coldNodes)
             .addAllShardsAtRisk(shardsAtRisk)
             .build());
+  }
+
+  private static Stream<Integer> listIndexNodes(StatusResponse status, State state) {
+    return status.getNodesList().stream()
+        .filter(node -> node.getTraversalIndex().getState() == state)
+        .map(NodeStatus::getId);
   }
 }

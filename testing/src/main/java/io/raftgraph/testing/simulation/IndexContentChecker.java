@@ -36,7 +36,7 @@ import java.util.stream.IntStream;
 final class IndexContentChecker {
   private IndexContentChecker() {}
 
-  /** Lists the indexes that are not ready, or lack a committed entry. */
+  /** Lists the indexes that are not ready, have an earlier layout, or lack a committed entry. */
   static List<String> findUnmetConditions(SimulatedCluster cluster) {
     List<String> unmetConditions = new ArrayList<>();
     for (SimulatedProcess process : listIndexNodes(cluster)) {
@@ -45,13 +45,17 @@ final class IndexContentChecker {
       boolean isCurrent =
           useReader(
               process,
-              (_, reader) ->
-                  IntStream.range(0, cluster.profile.shardCount())
-                      .allMatch(
-                          shard ->
-                              reader.hasPart(shard)
-                                  && reader.getAppliedIndex(shard)
-                                      == cluster.observer.getLastIndex(shard)));
+              (layout, reader) ->
+                  layout
+                          .getSchema()
+                          .getTraversalIndex()
+                          .equals(process.getEngine().getNode().getIndexNodes().getDeclaration())
+                      && IntStream.range(0, cluster.profile.shardCount())
+                          .allMatch(
+                              shard ->
+                                  reader.hasPart(shard)
+                                      && reader.getAppliedIndex(shard)
+                                          == cluster.observer.getLastIndex(shard)));
       if (!isCurrent && status.getState() != TraversalIndexStatus.State.UNDECLARED) {
         unmetConditions.add("the index of " + process.machine + " is behind: " + status);
       }

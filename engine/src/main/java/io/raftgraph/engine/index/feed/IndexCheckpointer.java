@@ -1,6 +1,8 @@
 package io.raftgraph.engine.index.feed;
 
 import io.raftgraph.engine.background.BackgroundQueue;
+import io.raftgraph.engine.background.BackgroundScheduler;
+import io.raftgraph.engine.background.BackgroundScheduler.Priority;
 import io.raftgraph.engine.index.coverage.PartCoverage;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Platform;
@@ -21,6 +23,14 @@ import org.slf4j.LoggerFactory;
  * retention floor is far past it, which is the deadline for erased data. Owned by the control loop.
  */
 public final class IndexCheckpointer {
+  /**
+   * In bytes per second.
+   *
+   * @param firstRate for a part without a file, which a restart would have to copy again
+   * @param yieldsToWal whether the writes pause on a busy node, because replicas use the disk
+   */
+  public record Rates(long firstRate, long replacementRate, boolean yieldsToWal) {}
+
   private static final Logger LOG = LoggerFactory.getLogger(IndexCheckpointer.class);
 
   /** Between two attempts for one shard. */
@@ -29,6 +39,7 @@ public final class IndexCheckpointer {
   private static final long FAILURE_DELAY_NS = TimeUnit.SECONDS.toNanos(10);
 
   private final EngineLoop loop;
+  private final Rates rates;
   private final BackgroundQueue queue;
   private final LongSupplier spareDiskBytes;
 
@@ -42,10 +53,12 @@ public final class IndexCheckpointer {
   private boolean isRunning;
   private boolean mayHaveFiles = true;
 
-  /** {@code queue} is serial, and {@code spareDiskBytes} may block. */
-  public IndexCheckpointer(EngineLoop loop, BackgroundQueue queue, LongSupplier spareDiskBytes) {
+  /** {@code spareDiskBytes} may block. */
+  public IndexCheckpointer(
+      EngineLoop loop, BackgroundScheduler scheduler, Rates rates, LongSupplier spareDiskBytes) {
     this.loop = loop;
-    this.queue = queue;
+    this.rates = rates;
+    queue = scheduler.createSerialQueue(Priority.CHECKPOINT, rates.replacementRate());
     this.spareDiskBytes = spareDiskBytes;
     attemptTimesNs = new long[loop.getTopology().getShardCount()];
     Arrays.fill(attemptTimesNs, loop.getNowNs());
@@ -75,6 +88,7 @@ public final class IndexCheckpointer {
       if (file.isObsolete() || isCheckpointDue(index.getPart(shard), file)) {
         attemptTimesNs[shard] = loop.getNowNs();
         index.getPart(shard).clearUnsavedBytes();
+        queue.setRate(file.getAppliedIndex() < 0 ? rates.firstRate() : rates.replacementRate());
         index.retain();
         long updateUptimeMs = index.getSupplier(shard).getUpdateUptimeMs();
         runTask(() -> updateFile(index, file, updateUptimeMs), index::release);
@@ -113,7 +127,7 @@ public final class IndexCheckpointer {
       return false;
     }
     try {
-      if (file.write(updateUptimeMs, queue::runDiskTransfer, queue::throttleThread)) {
+      if (file.write(updateUptimeMs, this::runSync, queue::throttleThread)) {
         index.getCounters().checkpointWrites().increment();
       }
       return true;
@@ -122,6 +136,14 @@ public final class IndexCheckpointer {
       file.markObsolete();
       throw e;
     }
+  }
+
+  private boolean runSync(Runnable sync) {
+    if (rates.yieldsToWal()) {
+      return queue.runDiskTransfer(sync);
+    }
+    sync.run();
+    return false;
   }
 
   /** Blocks. */

@@ -10,6 +10,7 @@ import io.raftgraph.graph.schema.IndexLayout;
 import io.raftgraph.index.TraversalIndex;
 import io.raftgraph.protocol.v1.TraversalIndexStatus;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -43,6 +44,10 @@ public final class LiveIndex {
   private final AtomicLong votersVersion = new AtomicLong();
   private final AtomicInteger referenceCount;
   private final AtomicBoolean isClosed = new AtomicBoolean();
+
+  /** Owned by the control loop. */
+  private final BitSet caughtUpShards = new BitSet();
+
   private volatile long settledRound;
   private volatile long roundTripNs;
   private volatile boolean isStopped;
@@ -139,16 +144,25 @@ public final class LiveIndex {
 
   /**
    * An index is ready if it has caught up with most shards, and cannot catch up with the others. So
-   * a shard without a majority sends only its own reads to the replicas.
+   * a shard without a majority sends only its own reads to the replicas. Called on the control
+   * loop.
+   *
+   * @param timelyRound a shard has caught up once it covers this round, so that reads of a
+   *     returning index wait for no backlog. It then counts until it is {@link #MAX_LAG_NS} behind.
    */
-  public TraversalIndexStatus.Builder describe(long nowNs) {
+  public TraversalIndexStatus.Builder describe(long nowNs, long timelyRound) {
     int readyCount = 0;
     long maxLagNs = 0;
     boolean isCatchingUp = false;
     for (ShardPart part : parts) {
       PartCoverage state = part.getState();
       long round = state == null ? 0 : state.getCoveredRound();
-      if (round > 0 && nowNs - round <= MAX_LAG_NS) {
+      boolean hasCaughtUp =
+          round > 0
+              && nowNs - round <= MAX_LAG_NS
+              && (round >= timelyRound || caughtUpShards.get(part.getShard()));
+      caughtUpShards.set(part.getShard(), hasCaughtUp);
+      if (hasCaughtUp) {
         readyCount++;
         maxLagNs = Math.max(maxLagNs, nowNs - round);
       } else {

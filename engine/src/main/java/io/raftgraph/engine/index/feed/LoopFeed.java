@@ -2,11 +2,15 @@ package io.raftgraph.engine.index.feed;
 
 import io.raftgraph.engine.runtime.EngineLoop;
 import java.util.ArrayDeque;
+import java.util.List;
 
 /** Drives the parts of the shards that one loop owns. */
 public final class LoopFeed {
-  /** While one build waits for its source, the other applies a page. */
-  private static final int MAX_BUILD_COUNT = 2;
+  /** While one load waits for the disk, the other uses the core. */
+  private static final int MAX_LOAD_COUNT = 2;
+
+  /** While one copy waits for its source, the other applies a page. */
+  private static final int MIN_COPY_LIMIT = 2;
 
   private final EngineLoop loop;
   private final LiveIndex live;
@@ -15,7 +19,8 @@ public final class LoopFeed {
   private final ArrayDeque<PartSupplier> suppliers = new ArrayDeque<>();
 
   private final ArrayDeque<ShardPart> unmaintainedParts = new ArrayDeque<>();
-  private int buildCount;
+  private int loadCount;
+  private int copyCount;
 
   public LoopFeed(EngineLoop loop, LiveIndex live) {
     this.loop = loop;
@@ -26,7 +31,7 @@ public final class LoopFeed {
       }
     }
     checkEpochs();
-    startBuilds();
+    suppliers.forEach(supplier -> supplier.findFile(this::startBuilds));
   }
 
   /** Must follow each change of the cluster map. */
@@ -45,19 +50,37 @@ public final class LoopFeed {
   }
 
   private void startBuilds() {
-    for (int count = suppliers.size(); count > 0 && buildCount < MAX_BUILD_COUNT; count--) {
-      PartSupplier supplier = suppliers.remove();
-      suppliers.add(supplier);
-      if (live.isFed() && supplier.needsBuild()) {
-        buildCount++;
-        loop.markActive();
-        supplier.startBuild(
-            () -> {
-              buildCount--;
-              startBuilds();
-            });
+    // A copy mostly waits for round trips and for its source's rate, so each node can serve one.
+    int maxCopyCount =
+        Math.max(
+            MIN_COPY_LIMIT,
+            Math.ceilDiv(
+                loop.getTopology().getClusterMap().getNodesCount(),
+                loop.getNode().getLoops().size()));
+    for (PartSupplier supplier : List.copyOf(suppliers)) {
+      if (!live.isFed() || !supplier.needsBuild()) {
+        continue;
+      }
+      if (supplier.hasUnreadFile() && loadCount < MAX_LOAD_COUNT) {
+        loadCount++;
+        startBuild(supplier, () -> loadCount--);
+      } else if (!supplier.hasUnreadFile() && copyCount < maxCopyCount) {
+        copyCount++;
+        startBuild(supplier, () -> copyCount--);
       }
     }
+  }
+
+  private void startBuild(PartSupplier supplier, Runnable onEnded) {
+    // A shard that keeps failing must not starve the others.
+    suppliers.remove(supplier);
+    suppliers.add(supplier);
+    loop.markActive();
+    supplier.startBuild(
+        () -> {
+          onEnded.run();
+          startBuilds();
+        });
   }
 
   /** A part with a backlog ends the loop's slice, and gets another in a later cycle. */

@@ -76,6 +76,11 @@ final class PartFile {
     return isObsolete.get();
   }
 
+  /** Blocks. */
+  boolean exists() {
+    return fileSystem.exists(path);
+  }
+
   /** Returns the metadata of the loaded part, or null if the file is unusable. Blocks. */
   @Nullable Metadata load(PartWriter writer, int minEpoch) {
     if (!fileSystem.exists(path)) {

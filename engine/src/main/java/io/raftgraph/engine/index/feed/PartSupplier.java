@@ -67,6 +67,7 @@ final class PartSupplier {
 
   private volatile long updateUptimeMs;
   private int minEpoch;
+  private boolean hasSearchedFile;
   private boolean hasReadFile;
   private boolean isTransferring;
 
@@ -102,8 +103,31 @@ final class PartSupplier {
     return updateUptimeMs;
   }
 
+  /** Must precede the first build. A shard without a file then need not wait for others' loads. */
+  void findFile(Runnable onEnded) {
+    Consumer<Boolean> onResult =
+        mayExist -> {
+          hasSearchedFile = true;
+          if (!mayExist) {
+            hasReadFile = true;
+            // A crash may have left a temporary file.
+            file.markObsolete();
+          }
+          onEnded.run();
+        };
+    loop.runInBackground(Platform.Pool.IO, file::exists, onResult, _ -> onResult.accept(true));
+  }
+
   boolean needsBuild() {
-    return part.getState() == null && !isTransferring && loop.getNowNs() >= retryTimeNs;
+    return hasSearchedFile
+        && part.getState() == null
+        && !isTransferring
+        && loop.getNowNs() >= retryTimeNs;
+  }
+
+  /** Returns whether the next build loads the file, instead of copying a snapshot. */
+  boolean hasUnreadFile() {
+    return !hasReadFile;
   }
 
   /** Discards the part if a recovery plan has rebuilt the shard since it was built. */
@@ -245,6 +269,8 @@ final class PartSupplier {
   }
 
   private void applyLogPage(int sourceNode, byte[] reply) {
+    // An idle node would measure the remaining lag only once a second.
+    loop.markActive();
     PartWriter writer = part.takeWriter();
     PartPosition start = requireNonNull(part.getState()).getPosition();
     runStep(

@@ -12,7 +12,7 @@ public final class FeedProbe {
    * Starts a probe, and is echoed at the start of its {@link MessageType#INDEX_REPORT}.
    *
    * @param incarnation distinguishes the reports for an earlier index of the node
-   * @param layoutFingerprint a replica that knows another layout sends no entries
+   * @param layoutFingerprint a replica that does not know the layout sends no entries and no tail
    */
   public record Header(long incarnation, long round, long layoutFingerprint) {
     public void writeTo(WireWriter output) {

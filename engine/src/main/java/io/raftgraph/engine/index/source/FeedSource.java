@@ -14,17 +14,23 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The {@link RecentEntries} of a node's replicas, and the layout that they serve. Thread-safe. */
+/** The {@link RecentEntries} of a node's replicas, and the layouts that they serve. Thread-safe. */
 public final class FeedSource implements ReplicaListener {
   private static final long FLOOR_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final int MAX_LAYOUT_COUNT = 4;
 
   /** A layout with its fingerprint, which is expensive to compute. */
   record Declaration(IndexLayout layout, long fingerprint) {}
 
   private final AtomicReferenceArray<@Nullable RecentEntries> entriesByShard;
-  private volatile Declaration declaration = new Declaration(IndexLayout.EMPTY, 0);
+  private volatile boolean hasDeclaredIndex;
+
+  /** Newest first. Index nodes adopt a new layout one after another. */
+  private volatile List<Declaration> declarations = List.of();
 
   public FeedSource(Node node, NodeReplicas replicas) {
     entriesByShard =
@@ -39,13 +45,30 @@ public final class FeedSource implements ReplicaListener {
   }
 
   public void setLayout(IndexLayout layout) {
-    declaration = new Declaration(layout, layout.getFingerprint());
+    hasDeclaredIndex = !layout.isEmpty();
+    addLayout(layout);
+  }
+
+  /** Lets probes name {@code layout} by its fingerprint. */
+  synchronized void addLayout(IndexLayout layout) {
+    if (declarations.stream().noneMatch(known -> known.layout().equals(layout))) {
+      declarations =
+          Stream.concat(
+                  Stream.of(new Declaration(layout, layout.getFingerprint())),
+                  declarations.stream())
+              .limit(MAX_LAYOUT_COUNT)
+              .toList();
+    }
   }
 
   /** Returns null unless this node serves the layout with {@code fingerprint}. */
   @Nullable Declaration findDeclaration(long fingerprint) {
-    Declaration current = declaration;
-    return current.fingerprint() == fingerprint ? current : null;
+    for (Declaration declaration : declarations) {
+      if (declaration.fingerprint() == fingerprint) {
+        return declaration;
+      }
+    }
+    return null;
   }
 
   int getShardCount() {
@@ -75,7 +98,7 @@ public final class FeedSource implements ReplicaListener {
   @Override
   public void onEntryCommitted(Replica replica, Entry entry) {
     RecentEntries entries = findEntries(replica.getShard());
-    if (entries != null && declaration.layout().isEmpty()) {
+    if (entries != null && !hasDeclaredIndex) {
       entries.restartAfter(entry.index(), entry.term());
     } else if (entries != null) {
       entries.appendEntry(entry);
@@ -97,7 +120,7 @@ public final class FeedSource implements ReplicaListener {
 
   private void updateFloor(Replica replica) {
     RecentEntries entries = findEntries(replica.getShard());
-    if (entries != null && !declaration.layout().isEmpty()) {
+    if (entries != null && hasDeclaredIndex) {
       entries.setFloorIndex(RetentionFloor.read(replica.getState()).index());
     }
   }

@@ -34,6 +34,7 @@ public final class HistoryHandler {
   private static final Duration RATE_GROWTH_PERIOD = Duration.ofSeconds(30);
 
   private final EngineLoop loop;
+  private final FeedSource source;
   private final PageReader pages;
 
   /** Live reads may wait for a page of the log, so it does not yield to them. */
@@ -43,8 +44,13 @@ public final class HistoryHandler {
   private IndexLayout layout = IndexLayout.EMPTY;
 
   private HistoryHandler(
-      EngineLoop loop, BackgroundScheduler scheduler, long bytesPerSecond, int pageBytes) {
+      EngineLoop loop,
+      FeedSource source,
+      BackgroundScheduler scheduler,
+      long bytesPerSecond,
+      int pageBytes) {
     this.loop = loop;
+    this.source = source;
     pages = new PageReader(pageBytes);
     logQueue = scheduler.createSerialQueue(BackgroundScheduler.Priority.REPAIR, bytesPerSecond);
     snapshotQueue =
@@ -55,16 +61,19 @@ public final class HistoryHandler {
   public static void install(
       EngineLoop loop,
       Replicas replicas,
+      FeedSource source,
       BackgroundScheduler scheduler,
       long bytesPerSecond,
       int pageBytes) {
-    HistoryHandler handler = new HistoryHandler(loop, scheduler, bytesPerSecond, pageBytes);
+    HistoryHandler handler = new HistoryHandler(loop, source, scheduler, bytesPerSecond, pageBytes);
     replicas.registerCallHandler(MessageType.READ_INDEX_LOG, handler::onLogRequest);
     replicas.registerCallHandler(MessageType.READ_INDEX_SNAPSHOT, handler::onSnapshotRequest);
   }
 
   private void onLogRequest(Replica replica, Caller caller, WireReader body) {
     LogRequest request = LogRequest.readFrom(body);
+    // The index may have a layout from before this node's start, which its probes cannot send.
+    source.addLayout(compileLayout(request.layout()));
     Read read = new Read(replica, caller, logQueue);
     read.submit(request.minEpoch(), () -> readLog(read, replica, request));
   }
