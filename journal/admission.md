@@ -96,7 +96,7 @@ At six times the normal rate the budget refuses under 1% of the requests, and 1,
 Wrong guesses:
 
 - That the budget should change only after a round that exhausted it. Rounds of 20 ms then stayed below the initial 128.
-- That a short budget is a sufficient sign of saturation. A node with more leaderships saturated first, the others counted it as slow, and six shards moved. A node now also counts as saturated from a smoothed delay of 1 ms.
+- That a short budget is a sufficient sign of saturation. A node with more leaderships saturated first, the others counted it as slow, and six shards moved. A node now also counts as saturated from a smoothed delay of 2 ms. With 1 and 1.5 ms, merely busy nodes stopped reporting a paused one in `SlowNodeTest`.
 
 The simulator charges a refused request 40 to 80 µs, so at nine times the rate it only receives, whatever the budget. That says nothing about processes.
 

@@ -25,7 +25,7 @@ public final class PeerHealth {
   private static final double SATURATED_UTILIZATION = 0.85;
 
   /** The smoothed {@link LoopDelay} from which the same holds. */
-  private static final long SATURATED_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(1);
+  private static final long SATURATED_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(2);
 
   /** Outlasts the smoothing of the round trips, which still show an overload that has ended. */
   private static final long SATURATION_MEMORY_NS = TimeUnit.SECONDS.toNanos(1);
