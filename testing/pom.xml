@@ -15,8 +15,15 @@
       <artifactId>raftgraph-cli</artifactId>
     </dependency>
     <dependency>
-      <groupId>io.raftgraph</groupId>
-      <artifactId>raftgraph-cypher</artifactId>
+      <groupId>io.cucumber</groupId>
+      <artifactId>gherkin</artifactId>
+      <version>36.0.0</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.opencypher</groupId>
+      <artifactId>tck</artifactId>
+      <version>1.0.0-M23</version>
       <scope>test</scope>
     </dependency>
     <dependency>

@@ -6,6 +6,7 @@ import io.raftgraph.cypher.execution.CompiledStatement;
 import io.raftgraph.cypher.parser.StatementParser;
 import io.raftgraph.cypher.plan.Planner;
 import io.raftgraph.cypher.semantic.Analyzer;
+import org.jspecify.annotations.Nullable;
 
 /** Compiles statements, and caches them by their text. It is thread-safe. */
 public final class StatementCompiler {
@@ -20,6 +21,11 @@ public final class StatementCompiler {
           .maximumWeight(CACHE_WEIGHT)
           .<String, CompiledStatement>weigher((text, _) -> Math.max(MIN_WEIGHT, text.length()))
           .build();
+
+  /** Returns the compiled form of {@code text} if it is cached, and otherwise null. */
+  public @Nullable CompiledStatement findCached(String text) {
+    return cache.getIfPresent(text);
+  }
 
   /**
    * Returns the compiled form of {@code text}. Compiling can take many milliseconds, so the caller

@@ -44,6 +44,7 @@ import io.raftgraph.engine.verify.Verification;
 import io.raftgraph.engine.wire.FeatureRange;
 import io.raftgraph.engine.write.MemoryLimit;
 import io.raftgraph.engine.write.Writes;
+import io.raftgraph.graph.schema.CompiledSchema;
 import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.raft.HardState;
 import io.raftgraph.storage.NodeStorage;
@@ -84,6 +85,9 @@ public final class Engine implements AutoCloseable {
   private final ClusterClock clock;
   private final ControlPlane controlPlane;
   private final IndexService indexService;
+  private final ActivityService activity;
+  private final Schemas schemas;
+  private final BackgroundShare backgroundShare;
   private final List<StreamService> streamsByLoop;
   private final List<RequestScheduler> schedulersByLoop;
 
@@ -96,8 +100,8 @@ public final class Engine implements AutoCloseable {
         Math.ceilDiv(
             config.settings().get(ShardSettings.ELECTION_TIMEOUT).toNanos(),
             PROBES_PER_ELECTION_TIMEOUT));
-    BackgroundScheduler scheduler =
-        new BackgroundScheduler(platform, new BackgroundShare(node)::getShare);
+    backgroundShare = new BackgroundShare(node);
+    BackgroundScheduler scheduler = new BackgroundScheduler(platform, backgroundShare::getShare);
     schedulersByLoop = RequestScheduler.createSchedulers(node);
     replicas = new NodeReplicas(node, scheduler);
     if (founderState != null) {
@@ -108,7 +112,7 @@ public final class Engine implements AutoCloseable {
     clock = ClusterClock.install(node, isNewCluster);
     controlPlane = new ControlPlane(node, replicas, clock, image, RetentionFloor::needsBackfill);
     DiskSpace diskSpace = new DiskSpace(node, replicas.getStorage());
-    ActivityService activity = new ActivityService(node);
+    activity = new ActivityService(node);
     MemoryLimit memoryLimit = new MemoryLimit(node);
     List<RetentionService> retentionByLoop =
         RetentionService.install(
@@ -121,7 +125,7 @@ public final class Engine implements AutoCloseable {
             RepairService.install(node, replicas, scheduler, diskSpace));
     Function<EngineLoop, ClusterCapacity> getCapacity =
         loop -> retentionByLoop.get(loop.getIndex()).getCapacity();
-    Schemas schemas = new Schemas(node, controlPlane.getStore(node.getControlLoop()), scheduler);
+    schemas = new Schemas(node, controlPlane.getStore(node.getControlLoop()), scheduler);
     indexService =
         new IndexService(
             node,
@@ -212,6 +216,19 @@ public final class Engine implements AutoCloseable {
 
   public ClusterClock getClock() {
     return clock;
+  }
+
+  public ActivityService getActivity() {
+    return activity;
+  }
+
+  public BackgroundShare getBackgroundShare() {
+    return backgroundShare;
+  }
+
+  /** Returns the newest accepted schema that the node knows. */
+  public CompiledSchema getSchema() {
+    return schemas.getSchema();
   }
 
   public Replicas getReplicas(EngineLoop loop) {

@@ -15,6 +15,7 @@ import io.raftgraph.server.api.SendBudget;
 import io.raftgraph.server.config.NodeDirectories;
 import io.raftgraph.server.config.ServerConfig;
 import io.raftgraph.server.config.ServerSettings;
+import io.raftgraph.server.cypher.NodeCypherService;
 import io.raftgraph.server.grpc.GrpcServer;
 import io.raftgraph.server.http.HttpServer;
 import io.raftgraph.server.loop.Pacer;
@@ -65,6 +66,7 @@ public final class NodeServer {
   private final ServerPlatform platform;
   private final EngineStarter starter;
   private final ApiContext api;
+  private final NodeCypherService cypher;
   private final GrpcServer grpcServer;
   private final ReadinessMonitor readiness;
   private volatile @Nullable Engine runningEngine;
@@ -112,6 +114,7 @@ public final class NodeServer {
                 Math.min(
                     MAX_SEND_BUDGET_BYTES, Runtime.getRuntime().maxMemory() / SEND_BUDGET_DIVISOR)),
             tls);
+    cypher = new NodeCypherService(settings, api.authenticator(), registry);
     grpcServer = new GrpcServer(api, GrpcStreamHandlers.createHandlers(api));
     readiness = new ReadinessMonitor(loops.size(), grpcServer::setReady);
   }
@@ -130,7 +133,8 @@ public final class NodeServer {
     grpcServer.start();
     HttpServer.start(
         api,
-        new HttpServer.Sources(readiness::isReady, registry::scrape, HttpSubscriber::openStream));
+        new HttpServer.Sources(
+            readiness::isReady, registry::scrape, HttpSubscriber::openStream, cypher));
     Engine engine = starter.awaitEngine(sockets, api.loops().get(0).getIoLoop());
     CredentialStore.install(engine, api.authenticator());
     // Peers refuse a replacement on a new host until replace-node has described it.
@@ -148,6 +152,7 @@ public final class NodeServer {
     ShardMetrics shardMetrics = new ShardMetrics(config.settings());
     ReplicaMetrics.install(engine, shardMetrics);
 
+    cypher.attachEngine(engine);
     platform.startEngine(engine, sockets);
     runningEngine = engine;
     registry.getPrometheusRegistry().register(requestMetrics);
@@ -189,6 +194,7 @@ public final class NodeServer {
     handover.completeOnTimeout(false, timeoutNs, TimeUnit.NANOSECONDS).join();
     grpcServer.stopAccepting();
     api.dispatchers().forEach(RequestDispatcher::stopAdmitting);
+    cypher.stopAdmitting();
     // A response is uncounted between two of its stages, and a small HTTP one always, so one idle
     // poll
     // is not enough.
@@ -197,6 +203,7 @@ public final class NodeServer {
       LockSupport.parkNanos(DRAIN_POLL_NS);
       boolean isIdle =
           requestMetrics.getPendingCount() == 0
+              && cypher.isIdle()
               && api.sendBudget().isUnused()
               && !grpcServer.hasOpenUnaryCalls();
       idlePollCount = isIdle ? idlePollCount + 1 : 0;

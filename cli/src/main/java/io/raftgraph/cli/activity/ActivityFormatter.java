@@ -22,7 +22,8 @@ final class ActivityFormatter {
     StringBuilder text = new StringBuilder();
     if (response.getReadsCount() > 0) {
       text.append(
-          READ_ROW.formatted("ID", "NODE", "PRINCIPAL", "METHOD", "AGE MS", "EDGES", "START"));
+          READ_ROW.formatted(
+              "ID", "NODE", "PRINCIPAL", "METHOD", "AGE MS", "EDGES", "START OR STATEMENT"));
     }
     for (RunningRead read : response.getReadsList()) {
       text.append(
@@ -33,7 +34,7 @@ final class ActivityFormatter {
               read.getMethod(),
               read.getAgeMs(),
               read.getEdgesExamined(),
-              read.hasStart() ? formatVertex(read.getStart()) : "-"));
+              formatSubject(read)));
     }
     text.append("Running reads: ").append(response.getTotalCount());
     return appendUnreachableNodes(text, response.getUnreachableNodesList());
@@ -86,6 +87,13 @@ final class ActivityFormatter {
   private static String appendUnreachableNodes(StringBuilder text, List<Integer> nodeIds) {
     return text.toString().stripTrailing()
         + (nodeIds.isEmpty() ? "" : "\nIncomplete: the nodes " + nodeIds + " did not answer.");
+  }
+
+  private static String formatSubject(RunningRead read) {
+    if (read.hasStatement()) {
+      return read.getStatement().replaceAll("\\s+", " ").replaceAll("\\p{Cc}", "?");
+    }
+    return read.hasStart() ? formatVertex(read.getStart()) : "-";
   }
 
   private static String formatPrincipal(String principal) {

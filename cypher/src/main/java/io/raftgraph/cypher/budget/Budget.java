@@ -14,6 +14,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 
 /**
  * What one statement has consumed. The statement's thread owns it; only {@link #cancel} may be
@@ -31,7 +32,10 @@ public final class Budget {
   private final Limits limits;
   private final LongSupplier clockNs;
   private final Runnable onTimeSliceEnd;
+  private final LongUnaryOperator reserveMemory;
   private final long startNs;
+  private long reservedBytes;
+  private long totalStepCount;
   private long sliceStartNs;
   private long stepsUntilCheck;
   private long retainedBytes;
@@ -45,6 +49,19 @@ public final class Budget {
    * millisecond, and may yield or park it to give other statements priority.
    */
   public Budget(Limits limits, LongSupplier clockNs, Runnable onTimeSliceEnd) {
+    this(limits, clockNs, onTimeSliceEnd, _ -> Long.MAX_VALUE);
+  }
+
+  /**
+   * {@code reserveMemory} is called with the statement's size whenever that exceeds its last
+   * result. It may throw, so that all statements together stay within a limit.
+   */
+  public Budget(
+      Limits limits,
+      LongSupplier clockNs,
+      Runnable onTimeSliceEnd,
+      LongUnaryOperator reserveMemory) {
+    this.reserveMemory = reserveMemory;
     this.limits = limits;
     this.clockNs = clockNs;
     this.onTimeSliceEnd = onTimeSliceEnd;
@@ -58,6 +75,7 @@ public final class Budget {
 
   /** Counts work. Every loop whose length depends on data calls this. */
   public void countSteps(long stepCount) {
+    totalStepCount += stepCount;
     stepsUntilCheck -= stepCount;
     if (stepsUntilCheck < 0) {
       checkDeadline();
@@ -79,18 +97,26 @@ public final class Budget {
   public void checkDeadline() {
     stepsUntilCheck = STEPS_PER_CHECK;
     if (cancelled) {
-      throw new CypherException(ErrorKind.CANCELLED, "The statement was cancelled");
+      throw createCancellationError();
     }
     long nowNs = clockNs.getAsLong();
     if (nowNs - startNs > limits.timeout().toNanos()) {
-      throw new CypherException(
-          ErrorKind.TIMED_OUT,
-          "The statement exceeded its timeout of " + limits.timeout().toMillis() + " ms");
+      throw createTimeoutError();
     }
     if (nowNs - sliceStartNs > TIME_SLICE_NS) {
       onTimeSliceEnd.run();
       sliceStartNs = clockNs.getAsLong();
     }
+  }
+
+  public static CypherException createCancellationError() {
+    return new CypherException(ErrorKind.CANCELLED, "The statement was cancelled");
+  }
+
+  public CypherException createTimeoutError() {
+    return new CypherException(
+        ErrorKind.TIMED_OUT,
+        "The statement exceeded its timeout of " + limits.timeout().toMillis() + " ms");
   }
 
   public Duration getRemainingTime() {
@@ -103,6 +129,11 @@ public final class Budget {
 
   public long getRemainingEdges() {
     return limits.maxEdgesExamined() - edgesExamined;
+  }
+
+  /** Returns the work so far. A step takes in the order of 100 ns. */
+  public long getStepCount() {
+    return totalStepCount;
   }
 
   public long getEdgesExamined() {
@@ -137,10 +168,11 @@ public final class Budget {
    * product cannot overflow.
    */
   public void checkAllocation(double bytes) {
-    checkLimit(
-        (long) ((double) (retainedBytes + temporaryBytes) + bytes),
-        limits.maxMemoryBytes(),
-        "bytes of memory");
+    long totalBytes = (long) ((double) (retainedBytes + temporaryBytes) + bytes);
+    checkLimit(totalBytes, limits.maxMemoryBytes(), "bytes of memory");
+    if (totalBytes > reservedBytes) {
+      reservedBytes = reserveMemory.applyAsLong(totalBytes);
+    }
   }
 
   /** Returns the size of the intermediate values of the expressions that are being evaluated. */

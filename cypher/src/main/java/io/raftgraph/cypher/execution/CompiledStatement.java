@@ -23,15 +23,17 @@ public final class CompiledStatement {
   private final Plan plan;
   private final Pipeline pipeline;
   private final List<Integer> columnSlots;
+  private final List<String> columnNames;
 
   public CompiledStatement(Plan plan) {
     this.plan = plan;
     pipeline = new StepCompiler(plan).compile(plan.steps());
     columnSlots = plan.statement().query().getColumnSlots();
+    columnNames = plan.statement().query().columns().stream().map(BoundQuery.Column::name).toList();
   }
 
   public List<String> getColumnNames() {
-    return plan.statement().query().columns().stream().map(BoundQuery.Column::name).toList();
+    return columnNames;
   }
 
   /** Returns whether the statement has a writing clause, and so needs the permission to write. */
@@ -70,6 +72,7 @@ public final class CompiledStatement {
         isWriting(),
         budget,
         (reader, writer) -> {
+          reader.checkNames(plan.statement().schemaNames());
           if (!isExplain()) {
             checkParameters(parameters, budget);
             run(new Execution(transaction, reader, writer, budget, parameters), consumer);

@@ -25,7 +25,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Conversions between scalar types. A string that does not parse gives null. */
-final class ConversionFunctions {
+public final class ConversionFunctions {
   private static final Pattern DECIMAL =
       Pattern.compile("[+-]?(?:\\d++\\.?\\d*+|\\.\\d++)(?:[eE][+-]?\\d++)?");
   private static final Pattern PLAIN_DECIMAL = Pattern.compile("([+-]?\\d++)(?:\\.\\d*+)?");
@@ -72,8 +72,11 @@ final class ConversionFunctions {
         list -> Values.asList(list).stream().map(lenient).toList());
   }
 
-  /** A time always has its seconds, and no trailing zeros in their fraction. */
-  private static String formatValue(Object value) {
+  /**
+   * Implements {@code toString()}. A time always has its seconds, and no trailing zeros in their
+   * fraction.
+   */
+  public static String formatValue(Object value) {
     return switch (value) {
       case ZonedDateTime time -> DateTimeFormatter.ISO_ZONED_DATE_TIME.format(time);
       case LocalDateTime time -> DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(time);

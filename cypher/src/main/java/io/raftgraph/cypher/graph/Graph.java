@@ -21,6 +21,18 @@ import org.jspecify.annotations.Nullable;
  * flat lists of those.
  */
 public interface Graph {
+  /**
+   * Throws if a strict schema lacks one of {@code names}. Each statement is checked before it runs,
+   * so that a refusal does not depend on what is pushed down.
+   */
+  void checkNames(Set<SchemaName> names, Budget budget);
+
+  /**
+   * Returns the labels of {@code kind} that a strict schema declares, or null if others may be in
+   * use.
+   */
+  @Nullable List<String> findDeclaredLabels(SchemaName.Kind kind, Budget budget);
+
   /** Returns those of the vertices that exist. */
   List<Vertex> getVertices(Collection<VertexId> ids, Budget budget);
 
@@ -28,10 +40,10 @@ public interface Graph {
   List<Edge> getEdges(Collection<EdgeId> ids, Budget budget);
 
   /**
-   * Returns the next page of the selected edges, by source and then newest first. A vertex that
+   * Returns the first page of the selected edges, by source and then newest first. A vertex that
    * does not exist has no edges, and {@link Direction#BOTH} selects a self-loop once.
    */
-  Page<Expansion.Match> expand(Expansion expansion, @Nullable String pageToken, Budget budget);
+  Page<Expansion.Match> expand(Expansion expansion, Budget budget);
 
   /**
    * Returns each vertex's stored degree. {@code direction} is not {@code BOTH}, and empty {@code
@@ -41,22 +53,19 @@ public interface Graph {
       List<VertexId> vertices, Direction direction, Set<String> labels, Budget budget);
 
   /**
-   * Returns the next page of the vertices that have {@code label}, unless it is null, and meet all
+   * Returns the first page of the vertices that have {@code label}, unless it is null, and meet all
    * {@code conditions}.
    */
-  Page<Vertex> scanVertices(
-      @Nullable String label,
-      List<Condition> conditions,
-      @Nullable String pageToken,
-      Budget budget);
+  Page<Vertex> scanVertices(@Nullable String label, List<Condition> conditions, Budget budget);
 
   /** Returns whether any write request is atomic, whatever its deciding vertices. */
   boolean hasOneShard();
 
   /**
-   * Applies {@code mutations} in order, as one write request. If nothing was applied, a version
-   * that differs is {@link ErrorKind#WRITE_CONFLICT}, and an edge that prevents a deletion is
-   * {@link ErrorKind#CONSTRAINT_VIOLATION}.
+   * Applies {@code mutations} in order, and atomically unless they have several deciding vertices
+   * in a cluster of several shards. It is not interrupted. If nothing was applied, a version that
+   * differs is {@link ErrorKind#WRITE_CONFLICT}, and an edge that prevents a deletion is {@link
+   * ErrorKind#CONSTRAINT_VIOLATION}.
    */
-  void write(List<Mutation> mutations, boolean allowPartial, Budget budget);
+  void write(List<Mutation> mutations, Budget budget);
 }

@@ -1,5 +1,6 @@
 package io.raftgraph.cypher.semantic;
 
+import io.raftgraph.cypher.graph.SchemaName;
 import io.raftgraph.cypher.value.StaticType;
 import java.util.List;
 import java.util.Map;
@@ -15,4 +16,5 @@ public record BoundStatement(
     Map<Integer, String> slotNames,
     Set<Integer> valueSlots,
     Set<String> parameterNames,
+    Set<SchemaName> schemaNames,
     boolean explain) {}

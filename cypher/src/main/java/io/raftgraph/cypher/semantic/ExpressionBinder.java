@@ -79,11 +79,11 @@ final class ExpressionBinder {
           new TypedTerm(symbols.referenceParameter(parameter.name()), StaticType.ANY);
       case Expression.Variable variable -> symbols.referenceSlot(scope.getSlot(variable));
       case Expression.Property property -> bindProperty(property, scope);
-      case Expression.LabelTest test ->
-          new TypedTerm(
-              createLabelTest(
-                  bind(test.subject(), StaticType.ELEMENT, scope).term(), test.labels()),
-              StaticType.BOOLEAN);
+      case Expression.LabelTest test -> {
+        TypedTerm subject = bind(test.subject(), StaticType.ELEMENT, scope);
+        symbols.referenceLabels(subject.type(), test.labels().names());
+        yield new TypedTerm(createLabelTest(subject.term(), test.labels()), StaticType.BOOLEAN);
+      }
       case Expression.Operation operation -> bindOperation(operation, scope);
       case Expression.MapLiteral map -> bindMap(EMPTY_MAP, map, scope);
       case Expression.MapProjection projection -> bindMapProjection(projection, scope);
@@ -124,6 +124,7 @@ final class ExpressionBinder {
         && Set.of(DataMapping.KEY, DataMapping.TIMESTAMP).contains(property.name())) {
       symbols.discountReference(slot.index());
     }
+    symbols.referenceProperty(subject.type(), property.name());
     return new TypedTerm(new Term.Property(subject.term(), property.name()), StaticType.ANY);
   }
 

@@ -174,19 +174,21 @@ final class MatchBinder {
     for (int i = 0; i < pattern.vertices().size(); i++) {
       PathPattern.VertexPattern vertex = pattern.vertices().get(i);
       Term subject = new Term.Slot(chain.vertexSlots().get(i));
+      symbols.referenceLabels(StaticType.VERTEX, vertex.labels().names());
       if (!vertex.labels().names().isEmpty()) {
         predicates.add(ExpressionBinder.createLabelTest(subject, vertex.labels()));
       }
-      predicates.addAll(bindEqualities(subject, vertex.properties()));
+      predicates.addAll(bindEqualities(subject, StaticType.VERTEX, vertex.properties()));
     }
     for (int i = 0; i < pattern.edges().size(); i++) {
       PathPattern.EdgePattern edge = pattern.edges().get(i);
       Term subject = new Term.Slot(chain.links().get(i).slot());
+      symbols.referenceLabels(StaticType.EDGE, edge.labels().names());
       if (edge.hops() == null) {
-        predicates.addAll(bindEqualities(subject, edge.properties()));
+        predicates.addAll(bindEqualities(subject, StaticType.EDGE, edge.properties()));
       } else if (edge.properties() != null) {
         Term.Slot element = new Term.Slot(symbols.allocateSlot(StaticType.EDGE, edge.position()));
-        for (Term equality : bindEqualities(element, edge.properties())) {
+        for (Term equality : bindEqualities(element, StaticType.EDGE, edge.properties())) {
           predicates.add(
               new Term.Iteration(
                   Expression.IterationKind.ALL, element.index(), subject, equality, element));
@@ -195,7 +197,8 @@ final class MatchBinder {
     }
   }
 
-  private List<Term> bindEqualities(Term subject, @Nullable Expression properties) {
+  private List<Term> bindEqualities(
+      Term subject, StaticType subjectType, @Nullable Expression properties) {
     if (properties == null) {
       return List.of();
     }
@@ -205,6 +208,7 @@ final class MatchBinder {
           "A parameter cannot be the property map of a pattern to match; write {name: $map.name}",
           properties.position());
     }
+    map.entries().keySet().forEach(name -> symbols.referenceProperty(subjectType, name));
     List<Term> equalities = new ArrayList<>();
     map.entries()
         .forEach(

@@ -3,10 +3,13 @@ package io.raftgraph.cypher.semantic;
 import io.raftgraph.cypher.error.CypherException;
 import io.raftgraph.cypher.error.ErrorKind;
 import io.raftgraph.cypher.error.Position;
+import io.raftgraph.cypher.graph.DataMapping;
+import io.raftgraph.cypher.graph.SchemaName;
 import io.raftgraph.cypher.value.StaticType;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,6 +32,7 @@ final class Symbols {
   private int declarationCount;
   private final List<StaticType> slotTypes = new ArrayList<>();
   private final Set<String> parameterNames = new TreeSet<>();
+  private final Set<SchemaName> schemaNames = new LinkedHashSet<>();
 
   /** Each resolution of a variable, in order. */
   private final List<Integer> referencedSlots = new ArrayList<>();
@@ -73,6 +77,30 @@ final class Symbols {
     valueReferenceCounts.computeIfPresent(slot, (_, count) -> count == 1 ? null : count - 1);
   }
 
+  /** Records {@code labels}, if {@code subject} is known to be a vertex or an edge. */
+  void referenceLabels(StaticType subject, List<String> labels) {
+    labels.forEach(
+        label ->
+            referenceName(
+                subject, label, SchemaName.Kind.VERTEX_LABEL, SchemaName.Kind.EDGE_LABEL));
+  }
+
+  /** Like {@link #referenceLabels}, unless {@code name} shows a key or a timestamp. */
+  void referenceProperty(StaticType subject, String name) {
+    if (!name.equals(DataMapping.KEY)
+        && !(name.equals(DataMapping.TIMESTAMP) && subject.mayBe(StaticType.EDGE))) {
+      referenceName(subject, name, SchemaName.Kind.VERTEX_PROPERTY, SchemaName.Kind.EDGE_PROPERTY);
+    }
+  }
+
+  private void referenceName(
+      StaticType subject, String name, SchemaName.Kind onVertex, SchemaName.Kind onEdge) {
+    boolean isVertex = subject.isAlways(StaticType.VERTEX);
+    if (isVertex != subject.isAlways(StaticType.EDGE)) {
+      schemaNames.add(new SchemaName(isVertex ? onVertex : onEdge, name));
+    }
+  }
+
   Term referenceParameter(String name) {
     parameterNames.add(name);
     return new Term.Parameter(name);
@@ -97,6 +125,7 @@ final class Symbols {
         Map.copyOf(slotNames),
         Set.copyOf(valueReferenceCounts.keySet()),
         Collections.unmodifiableSet(parameterNames),
+        Collections.unmodifiableSet(schemaNames),
         explain);
   }
 }

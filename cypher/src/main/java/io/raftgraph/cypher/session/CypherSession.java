@@ -37,7 +37,10 @@ public interface CypherSession {
    */
   String commit();
 
-  /** Discards the open transaction, if any, and ends the effect of {@link #cancel}. */
+  /**
+   * Discards the open transaction, if any, and ends the effect of {@link #cancel}. A listener must
+   * call it when the connection ends, to free the transaction's memory.
+   */
   void reset();
 
   /**

@@ -5,8 +5,8 @@ import io.raftgraph.cypher.value.ValueType;
 import java.util.List;
 
 /**
- * Receives a statement's result on the thread that runs it. An exception from any method fails the
- * statement, and is passed on to its caller.
+ * Receives a statement's result on the thread that runs it. Any method may throw a {@code
+ * CypherException}, which fails the statement.
  */
 public interface ResultConsumer {
   /** Called once, after the statement is compiled and authorized, and before it runs. */

@@ -10,6 +10,7 @@ import io.raftgraph.cypher.graph.DataMapping;
 import io.raftgraph.cypher.graph.Expansion;
 import io.raftgraph.cypher.graph.Graph;
 import io.raftgraph.cypher.graph.Page;
+import io.raftgraph.cypher.graph.SchemaName;
 import io.raftgraph.cypher.graph.Vertex;
 import io.raftgraph.cypher.value.Direction;
 import io.raftgraph.cypher.value.Edge;
@@ -23,7 +24,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,6 +75,35 @@ public final class GraphReader {
   /** Returns whether a key or a timestamp was read in place of a stored property of that name. */
   public boolean sawHiddenProperty() {
     return sawHiddenProperty;
+  }
+
+  /** See {@link Graph#checkNames}. */
+  public void checkNames(Set<SchemaName> names) {
+    graph.checkNames(names, budget);
+  }
+
+  /** Returns the labels that a strict schema declares, or else scans for those in use. Sorted. */
+  public List<String> listLabels(SchemaName.Kind kind) {
+    List<String> declared = graph.findDeclaredLabels(kind, budget);
+    Set<String> labels = new TreeSet<>(declared == null ? List.of() : declared);
+    Consumer<String> addLabel =
+        label -> budget.retain(labels.add(label) ? 2 * budget.estimateBytes(label) : 0);
+    if (declared == null) {
+      scanVertices(
+          null,
+          List.of(),
+          ids -> {
+            if (kind == SchemaName.Kind.EDGE_LABEL) {
+              expand(
+                  Expansion.of(ids, Direction.OUT, Set.of()),
+                  (_, edge) -> addLabel.accept(edge.id().label()));
+            } else {
+              ids.forEach(id -> DataMapping.getLabels(id).forEach(addLabel));
+            }
+            return true;
+          });
+    }
+    return List.copyOf(labels);
   }
 
   /** Reads {@code ids} in one batch, for later calls that need their properties. */
@@ -199,10 +232,10 @@ public final class GraphReader {
    */
   public void scanVertices(
       @Nullable String label, List<Condition> conditions, Predicate<List<VertexId>> visitor) {
-    String pageToken = null;
-    do {
+    Supplier<Page<Vertex>> nextPage = () -> graph.scanVertices(label, conditions, budget);
+    while (nextPage != null) {
       budget.checkDeadline();
-      Page<Vertex> page = graph.scanVertices(label, conditions, pageToken, budget);
+      Page<Vertex> page = nextPage.get();
       List<VertexId> ids = new ArrayList<>();
       for (Vertex vertex : page.elements()) {
         if (!buffer.vertices.containsKey(vertex.id())) {
@@ -210,11 +243,14 @@ public final class GraphReader {
           ids.add(vertex.id());
         }
       }
-      if (!visitor.test(ids)) {
+      budget.retain(page.estimatedBytes());
+      nextPage = page.next();
+      boolean needsMore = visitor.test(ids);
+      budget.release(page.estimatedBytes());
+      if (!needsMore) {
         return;
       }
-      pageToken = page.nextPageToken();
-    } while (pageToken != null);
+    }
     budget.countSteps(buffer.vertices.size());
     var _ =
         visitor.test(
@@ -229,13 +265,13 @@ public final class GraphReader {
    */
   public void expand(Expansion expansion, EdgeVisitor visitor) {
     List<Expansion.Source> sources = expansion.sources();
-    Expansion request = expansion;
     int firstIndex = 0;
     int overlaidCount = 0;
-    String pageToken = null;
+    Supplier<Page<Expansion.Match>> nextPage = () -> graph.expand(expansion, budget);
     while (firstIndex < sources.size()) {
       budget.checkDeadline();
-      Page<Expansion.Match> page = graph.expand(request, pageToken, budget);
+      Page<Expansion.Match> page = nextPage.get();
+      budget.retain(page.estimatedBytes());
       visitor.beginPage(page.elements(), firstIndex);
       int currentIndex = firstIndex;
       for (Expansion.Match match : page.elements()) {
@@ -246,19 +282,21 @@ public final class GraphReader {
           visitor.visitEdge(currentIndex, match.edge());
         }
       }
-      pageToken = page.nextPageToken();
-      if (pageToken == null) {
+      nextPage = page.next();
+      if (nextPage == null) {
+        budget.release(page.estimatedBytes());
         break;
       }
       visitor.endPage();
+      budget.release(page.estimatedBytes());
       if (!page.elements().isEmpty() && !visitor.needsEdges(currentIndex)) {
         firstIndex = currentIndex + 1;
         while (firstIndex < sources.size() && !visitor.needsEdges(firstIndex)) {
           firstIndex++;
         }
-        request =
+        Expansion rest =
             expansion.withSources(sources.subList(firstIndex, sources.size()), expansion.limit());
-        pageToken = null;
+        nextPage = () -> graph.expand(rest, budget);
       }
     }
     visitWrittenEdges(expansion, overlaidCount, sources.size(), visitor);

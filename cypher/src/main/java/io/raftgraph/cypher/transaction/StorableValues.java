@@ -20,11 +20,20 @@ public final class StorableValues {
     return switch (value) {
       case Long _, Boolean _ -> true;
       case Double number -> Double.isFinite(number);
-      case String text ->
-          text.codePoints()
-              .noneMatch(codePoint -> Character.getType(codePoint) == Character.SURROGATE);
+      case String text -> !hasUnpairedSurrogate(text);
       default -> false;
     };
+  }
+
+  private static boolean hasUnpairedSurrogate(String text) {
+    for (int i = 0; i < text.length(); ) {
+      int codePoint = text.codePointAt(i);
+      if (codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE) {
+        return true;
+      }
+      i += Character.charCount(codePoint);
+    }
+    return false;
   }
 
   static void checkProperty(String name, Object value) {

@@ -38,6 +38,11 @@ public final class Transaction {
     return startTime;
   }
 
+  /** Returns the estimated size of the buffered writes. */
+  public long getBufferedBytes() {
+    return buffer.getEstimatedBytes();
+  }
+
   public Instant getCurrentTime() {
     return clock.instant();
   }
@@ -79,7 +84,7 @@ public final class Transaction {
               + " nodes or their outgoing relationships, and only changes of one are atomic. Nothing was written. Split it, or set the transaction metadata allow_partial: true");
     }
     budget.checkDeadline();
-    graph.write(mutations, allowPartial, budget);
+    graph.write(mutations, budget);
   }
 
   private void close() {

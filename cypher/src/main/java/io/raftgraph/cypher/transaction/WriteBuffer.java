@@ -23,6 +23,9 @@ final class WriteBuffer {
 
   static final long MAX_BYTES = 16L << 20;
 
+  /** The heap size of a change without its key and properties. */
+  private static final int CHANGE_BYTES = 512;
+
   /** {@code storedVersion} is that of the first read, or 0 if the element was not stored. */
   abstract static class Change {
     long storedVersion;
@@ -57,6 +60,10 @@ final class WriteBuffer {
 
   boolean isEmpty() {
     return vertices.isEmpty() && edges.isEmpty();
+  }
+
+  long getEstimatedBytes() {
+    return estimatedBytes + (long) CHANGE_BYTES * (vertices.size() + edges.size());
   }
 
   VertexChange putVertex(

@@ -10,6 +10,7 @@ import io.raftgraph.cypher.graph.Expansion;
 import io.raftgraph.cypher.graph.Graph;
 import io.raftgraph.cypher.graph.Mutation;
 import io.raftgraph.cypher.graph.Page;
+import io.raftgraph.cypher.graph.SchemaName;
 import io.raftgraph.cypher.graph.Vertex;
 import io.raftgraph.cypher.value.Direction;
 import io.raftgraph.cypher.value.Edge;
@@ -84,17 +85,23 @@ public final class InMemoryGraph implements Graph {
     return ids.stream().map(edges::get).filter(Objects::nonNull).toList();
   }
 
-  /**
-   * A page token is the index of a source, an index into its edges, and the number selected so far.
-   */
   @Override
-  public Page<Expansion.Match> expand(Expansion expansion, String pageToken, Budget budget) {
+  public void checkNames(Set<SchemaName> names, Budget budget) {}
+
+  @Override
+  public List<String> findDeclaredLabels(SchemaName.Kind kind, Budget budget) {
+    return null;
+  }
+
+  @Override
+  public Page<Expansion.Match> expand(Expansion expansion, Budget budget) {
+    return expand(expansion, new int[3], budget);
+  }
+
+  /** {@code cursor} has the index of a source, an index into its edges, and the number selected. */
+  private Page<Expansion.Match> expand(Expansion expansion, int[] cursor, Budget budget) {
     calls.add("expand");
     lastExpansion = expansion;
-    int[] cursor =
-        pageToken == null
-            ? new int[3]
-            : Arrays.stream(pageToken.split(",")).mapToInt(Integer::parseInt).toArray();
     List<Expansion.Match> matches = new ArrayList<>();
     for (; cursor[0] < expansion.sources().size(); cursor = new int[] {cursor[0] + 1, 0, 0}) {
       Expansion.Source source = expansion.sources().get(cursor[0]);
@@ -107,7 +114,8 @@ public final class InMemoryGraph implements Graph {
           continue;
         }
         if (matches.size() == pageSize) {
-          return new Page<>(matches, cursor[0] + "," + cursor[1] + "," + cursor[2]);
+          int[] next = cursor;
+          return new Page<>(matches, 0, () -> expand(expansion, next, budget));
         }
         budget.countEdges(1);
         if (meetsAll(edge.properties(), expansion.edgeConditions())
@@ -124,7 +132,7 @@ public final class InMemoryGraph implements Graph {
         }
       }
     }
-    return new Page<>(matches, null);
+    return new Page<>(matches, 0, null);
   }
 
   @Override
@@ -146,10 +154,13 @@ public final class InMemoryGraph implements Graph {
   }
 
   @Override
-  public Page<Vertex> scanVertices(
-      String label, List<Condition> conditions, String pageToken, Budget budget) {
+  public Page<Vertex> scanVertices(String label, List<Condition> conditions, Budget budget) {
+    return scanVertices(label, conditions, 0, budget);
+  }
+
+  private Page<Vertex> scanVertices(
+      String label, List<Condition> conditions, int start, Budget budget) {
     calls.add("scanVertices");
-    int start = pageToken == null ? 0 : Integer.parseInt(pageToken);
     List<Vertex> scanned = vertices.values().stream().skip(start).limit(pageSize).toList();
     budget.countScannedVertices(scanned.size());
     return new Page<>(
@@ -159,7 +170,10 @@ public final class InMemoryGraph implements Graph {
                     (label == null || label.equals(vertex.id().label()))
                         && meetsAll(vertex.properties(), conditions))
             .toList(),
-        start + pageSize < vertices.size() ? String.valueOf(start + pageSize) : null);
+        0,
+        start + pageSize < vertices.size()
+            ? () -> scanVertices(label, conditions, start + pageSize, budget)
+            : null);
   }
 
   @Override
@@ -168,7 +182,7 @@ public final class InMemoryGraph implements Graph {
   }
 
   @Override
-  public void write(List<Mutation> mutations, boolean allowPartial, Budget budget) {
+  public void write(List<Mutation> mutations, Budget budget) {
     calls.add("write");
     Map<VertexId, Vertex> newVertices = new LinkedHashMap<>(vertices);
     Map<EdgeId, Edge> newEdges = new LinkedHashMap<>(edges);

@@ -141,7 +141,6 @@ class TransactionTest {
   void storedPropertyNamedKeyIsHiddenAndKept() {
     graph.write(
         List.of(new Mutation.PutVertex(new VertexId("v", "a"), Map.of("key", 1L), 0)),
-        false,
         TestDatabase.createBudget());
 
     TestDatabase.Result result =

@@ -108,6 +108,18 @@ public final class ActivityService {
   }
 
   /**
+   * Lists a Cypher statement that began {@code ageNs} ago. {@code onCancel} runs on {@code loop}.
+   * Thread-safe.
+   */
+  public TrackedStatement trackStatement(
+      EngineLoop loop, String principal, String text, long ageNs, Runnable onCancel) {
+    RunningReads reads = readsByLoop.get(loop.getIndex());
+    TrackedStatement statement = new TrackedStatement(loop, reads, principal, text, onCancel);
+    loop.execute(() -> reads.addStatement(statement, ageNs));
+    return statement;
+  }
+
+  /**
    * Must follow the registration of the read handlers of {@code loop}, and their other wrappers.
    */
   public void install(EngineLoop loop) {

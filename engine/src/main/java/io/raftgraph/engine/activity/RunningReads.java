@@ -10,7 +10,9 @@ import io.raftgraph.protocol.v1.ListReadsResponse;
 import io.raftgraph.protocol.v1.RunningRead;
 import io.raftgraph.protocol.v1.VertexId;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -30,6 +32,7 @@ final class RunningReads {
   private @Nullable TrackedRead oldest;
   private @Nullable TrackedRead newest;
   private long nextSequence;
+  private final Map<String, TrackedStatement> statementsById = new LinkedHashMap<>();
 
   /**
    * Creates an empty list.
@@ -71,7 +74,11 @@ final class RunningReads {
         response.addReads(describeRead(read));
       }
     }
-    return response.setTotalCount(count).build();
+    statementsById.values().stream()
+        .limit(limit)
+        .forEach(statement -> response.addReads(describeStatement(statement)));
+    return Reports.mergeReads(
+        List.of(response.setTotalCount(count + statementsById.size()).build()), limit);
   }
 
   /** Cancels those of {@code ids} that run on this loop. */
@@ -94,7 +101,40 @@ final class RunningReads {
               "an operator cancelled the read %s after %d ms and %d examined edges; do not retry it"
                   .formatted(formatId(read), getAgeMs(read), read.edgeCount)));
     }
+    for (String id : ids) {
+      TrackedStatement statement = statementsById.get(id);
+      if (statement != null && !response.getCancelledIdsList().contains(id)) {
+        response.addCancelledIds(id);
+        statement.onCancel.run();
+      }
+    }
     return response.build();
+  }
+
+  /** Lists a statement that began {@code ageNs} ago. Its native reads count towards the load. */
+  void addStatement(TrackedStatement statement, long ageNs) {
+    statement.id = idPrefix + nextSequence++;
+    statement.startNs = nowNs.getAsLong() - ageNs;
+    statementsById.put(statement.id, statement);
+  }
+
+  void removeStatement(TrackedStatement statement, @Nullable ErrorCode errorCode) {
+    statementsById.remove(statement.id);
+    if (slowLog.isSlow(nowNs.getAsLong() - statement.startNs)) {
+      slowLog.logRead(() -> describeStatement(statement), errorCode, 0);
+    }
+  }
+
+  private RunningRead describeStatement(TrackedStatement statement) {
+    return RunningRead.newBuilder()
+        .setId(statement.id)
+        .setNode(nodeId)
+        .setPrincipal(statement.principal)
+        .setMethod("cypher")
+        .setAgeMs(TimeUnit.NANOSECONDS.toMillis(nowNs.getAsLong() - statement.startNs))
+        .setEdgesExamined(statement.edgeCount)
+        .setStatement(statement.text)
+        .build();
   }
 
   /** Counts the work of the running reads, so that a long one shows in the load before it ends. */

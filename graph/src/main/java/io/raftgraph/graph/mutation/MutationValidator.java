@@ -12,6 +12,7 @@ import io.raftgraph.protocol.Timestamps;
 import io.raftgraph.protocol.v1.Change.Cause;
 import io.raftgraph.protocol.v1.DeleteEdge;
 import io.raftgraph.protocol.v1.DeleteEdges;
+import io.raftgraph.protocol.v1.DeleteVertex;
 import io.raftgraph.protocol.v1.Filter;
 import io.raftgraph.protocol.v1.Mutation;
 import io.raftgraph.protocol.v1.Mutation.KindCase;
@@ -141,6 +142,8 @@ public final class MutationValidator {
     }
     if (fields.fieldNumber() == PutEdge.IF_EXISTS_FIELD_NUMBER) {
       view.mustExist = fields.number() != 0;
+    } else if (fields.fieldNumber() == DeleteVertex.IF_NO_EDGES_FIELD_NUMBER) {
+      view.requiresNoEdges = fields.number() != 0;
     } else if (fields.fieldNumber() == PutEdge.IF_WITHIN_FIELD_NUMBER) {
       windowLimits.addLimit(fields.bytes());
       windowLimits.finishLimits(view.windowLimits);

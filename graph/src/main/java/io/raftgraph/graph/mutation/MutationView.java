@@ -30,6 +30,9 @@ public final class MutationView {
   /** Set beside the kind, if {@link #windowLimits} is encoded. */
   private static final int HAS_WINDOW_LIMITS = 32;
 
+  /** Set beside the kind, for {@link #requiresNoEdges}. */
+  private static final int REQUIRES_NO_EDGES = 16;
+
   private static final byte[] EMPTY = new byte[0];
 
   /** The encoded id of the deciding vertex: the vertex itself, or the edge's source. */
@@ -62,12 +65,14 @@ public final class MutationView {
   public boolean keepsTimestamp;
   public boolean hasExpectedVersion;
   public boolean mustExist;
+  public boolean requiresNoEdges;
   public long timestampMs;
   public long expectedVersion;
 
   /** Starts a mutation of {@code newKind} with every option at its default. */
   public MutationView reset(KindCase newKind) {
     kind = newKind;
+    requiresNoEdges = false;
     setFlags(0);
     properties.wrap(EMPTY);
     increments.wrap(EMPTY);
@@ -85,12 +90,13 @@ public final class MutationView {
   }
 
   public boolean hasCondition() {
-    return hasExpectedVersion || hasStateCondition() || !windowLimits.isEmpty();
+    return hasExpectedVersion || requiresNoEdges || hasStateCondition() || !windowLimits.isEmpty();
   }
 
   public void encode(WireWriter output) {
     output.writeByte(
         kind.getNumber()
+            | (requiresNoEdges ? REQUIRES_NO_EDGES : 0)
             | (hasStateCondition() ? HAS_STATE_CONDITION : 0)
             | (windowLimits.isEmpty() ? 0 : HAS_WINDOW_LIMITS));
     output.writeByte(
@@ -128,7 +134,9 @@ public final class MutationView {
 
   public MutationView decode(WireReader input) {
     int header = input.readByte();
-    kind = KindCase.forNumber(header & ~(HAS_STATE_CONDITION | HAS_WINDOW_LIMITS));
+    kind =
+        KindCase.forNumber(header & ~(HAS_STATE_CONDITION | HAS_WINDOW_LIMITS | REQUIRES_NO_EDGES));
+    requiresNoEdges = (header & REQUIRES_NO_EDGES) != 0;
     setFlags(input.readByte());
     vertex.readDelimited(input);
     if (isEdge()) {

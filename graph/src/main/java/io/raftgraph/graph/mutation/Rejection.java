@@ -57,6 +57,8 @@ public enum Rejection {
       ErrorCode.LIMIT_EXCEEDED,
       "the window of if_within has more than %d edges or %d bytes; declare window_aggregates for its label and property in the schema"
           .formatted(Limits.MAX_UNDECLARED_WINDOW_EDGES, Limits.MAX_READ_BYTES_PER_SHARD)),
+  VERTEX_HAS_EDGES(
+      13, ErrorCode.CONDITION_FAILED, "if_no_edges is set, and the vertex has an edge"),
   /** Its description is logged with each rejection. */
   SCHEMA_VIOLATION(20, ErrorCode.INVALID_ARGUMENT, "");
 
@@ -102,6 +104,11 @@ public enum Rejection {
         .filter(rejection -> rejection.code == code)
         .findFirst()
         .orElseThrow(() -> new MalformedDataException("rejection code " + code + " is unknown"));
+  }
+
+  /** Returns whether {@link #createError(String)} of this rejection has created {@code error}. */
+  public boolean isCauseOf(ErrorDetail error) {
+    return error.getCode() == errorCode && error.getMessage().endsWith(description);
   }
 
   public ErrorDetail createError(String location) {

@@ -100,6 +100,8 @@ final class MutationEvaluator {
     if (vertex == null) {
 
       results.addResult(Outcome.UNCHANGED, 0);
+    } else if (delete.requiresNoEdges && graph.hasEdges(delete.parseSelector())) {
+      throw new RejectedException(Rejection.VERTEX_HAS_EDGES);
     } else if (deletions.stage(delete)) {
       results.addResult(Outcome.DELETED, 0);
     } else {

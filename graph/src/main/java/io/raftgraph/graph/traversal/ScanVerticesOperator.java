@@ -20,7 +20,7 @@ public final class ScanVerticesOperator implements LocalOperator {
    * @param vertexFields the {@code vertices} fields of a {@link ScanVerticesResponse}
    * @param lastId the item for the next part; empty at the end of the shard
    */
-  public record Part(Slice vertexFields, int vertexCount, Slice lastId) {}
+  public record Part(Slice vertexFields, int vertexCount, int examinedCount, Slice lastId) {}
 
   /** A part ends once it has read or returned this many bytes. */
   private static final int MAX_PART_BYTES = 128 << 10;
@@ -45,7 +45,10 @@ public final class ScanVerticesOperator implements LocalOperator {
   public static Part readPart(Slice record) {
     WireReader input = new WireReader(record.array(), record.offset(), record.length());
     return new Part(
-        new Slice().readDelimited(input), input.readVarint32(), new Slice().readDelimited(input));
+        new Slice().readDelimited(input),
+        input.readVarint32(),
+        input.readVarint32(),
+        new Slice().readDelimited(input));
   }
 
   @Override
@@ -61,8 +64,10 @@ public final class ScanVerticesOperator implements LocalOperator {
     cursor.openScan(store, afterId.isEmpty() ? null : afterId);
     int start = output.beginDelimited();
     int vertexCount = 0;
+    int examinedCount = 0;
     int propertyBytes = 0;
     for (int rowCount = 1; cursor.next(); rowCount++) {
+      examinedCount += cursor.exists() ? 1 : 0;
       if (cursor.exists() && (label.isEmpty() || cursor.label().equals(label))) {
         propertyBytes += cursor.getStoredPropertyBytes();
         if (filter.matches(cursor)) {
@@ -74,12 +79,12 @@ public final class ScanVerticesOperator implements LocalOperator {
           || vertexCount == maxVertexCount
           || Math.max(propertyBytes, output.size() - start) > MAX_PART_BYTES) {
         output.endDelimited(start);
-        cursor.id().writeDelimited(output.writeVarint(vertexCount));
+        cursor.id().writeDelimited(output.writeVarint(vertexCount).writeVarint(examinedCount));
         return;
       }
     }
     output.endDelimited(start);
-    output.writeVarint(vertexCount).writeVarint(0);
+    output.writeVarint(vertexCount).writeVarint(examinedCount).writeVarint(0);
   }
 
   private void writeVertex(WireWriter output) {

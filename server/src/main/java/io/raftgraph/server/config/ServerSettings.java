@@ -156,6 +156,7 @@ public final class ServerSettings {
         definitions, TLS_CERTIFICATE, TLS_PRIVATE_KEY, TLS_CA_CERTIFICATE, ROOT_TOKEN_HASH);
 
     Collections.addAll(definitions, CREDENTIAL_TIMEOUT, ALLOW_UNCONFIRMED_RECOVERY, ASYNC_TEARDOWN);
+    definitions.addAll(CypherSettings.ALL);
     definitions.addAll(Engine.SETTINGS);
     return definitions;
   }

@@ -19,9 +19,12 @@ public final class HttpResponses {
   private HttpResponses() {}
 
   public static FullHttpResponse createError(ErrorDetail error) {
-    FullHttpResponse response =
-        createJson(toStatus(error.getCode()), ProtoJson.toErrorText(error).getBytes(UTF_8));
-    if (error.getCode() == ErrorCode.UNAUTHENTICATED) {
+    return createError(error.getCode(), ProtoJson.toErrorText(error).getBytes(UTF_8));
+  }
+
+  static FullHttpResponse createError(ErrorCode code, byte[] json) {
+    FullHttpResponse response = createJson(toStatus(code), json);
+    if (code == ErrorCode.UNAUTHENTICATED) {
       response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
     }
     return response;

@@ -35,6 +35,7 @@ import java.util.stream.Collectors;
 
 /** Selects and authorizes the handler of each HTTP request. Thread-safe. */
 final class HttpRouter {
+  private static final String CYPHER_PATH = "/v1/cypher";
   private static final String STREAM_PATH_PREFIX = "/v1/shards/";
   private static final String PROMETHEUS_CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8";
 
@@ -93,6 +94,15 @@ final class HttpRouter {
       call.setPriority(RequestPriority.of(isBulk, false), 0);
       return call;
     }
+    if (path.equals(CYPHER_PATH)) {
+      if (!request.method().equals(HttpMethod.POST)) {
+        return _ ->
+            refuseRoute(HttpResponseStatus.METHOD_NOT_ALLOWED, "this path needs the method POST");
+      }
+      Principal principal = authorize(request, AccessRole.ROLE_READ);
+      onAuthorized.run();
+      return new CypherCall(sources.cypher(), principal, channel, api.sendBudget());
+    }
     if (isGet && path.startsWith(STREAM_PATH_PREFIX)) {
       Principal principal = authorize(request, AccessRole.ROLE_STREAM);
       onAuthorized.run();
@@ -114,7 +124,7 @@ final class HttpRouter {
           _ ->
               refuseRoute(
                   HttpResponseStatus.NOT_FOUND,
-                  "unknown path or method; the API includes POST /v1/write, /v1/get and /v1/traverse, GET /v1/status and GET /v1/shards/{shard}/changes");
+                  "unknown path or method; the API includes POST /v1/write, /v1/get, /v1/traverse and /v1/cypher, GET /v1/status and GET /v1/shards/{shard}/changes");
     };
   }
 

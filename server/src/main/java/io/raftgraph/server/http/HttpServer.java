@@ -8,6 +8,7 @@ import io.netty.handler.timeout.IdleStateHandler;
 import io.raftgraph.server.api.ApiContext;
 import io.raftgraph.server.config.ServerSettings;
 import io.raftgraph.server.connection.ConnectionLimiter;
+import io.raftgraph.server.cypher.NodeCypherService;
 import io.raftgraph.server.loop.Sockets;
 import io.raftgraph.server.security.TlsContexts;
 import java.util.concurrent.Executor;
@@ -20,7 +21,10 @@ import java.util.function.Supplier;
 public final class HttpServer {
   /** The content that HTTP serves besides the unary methods. */
   public record Sources(
-      BooleanSupplier isReady, Supplier<String> metrics, HttpStreamHandler streams) {}
+      BooleanSupplier isReady,
+      Supplier<String> metrics,
+      HttpStreamHandler streams,
+      NodeCypherService cypher) {}
 
   private static final int MAX_LINE_BYTES = 16 << 10;
   private static final int MAX_CHUNK_BYTES = 64 << 10;

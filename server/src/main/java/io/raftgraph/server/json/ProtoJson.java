@@ -66,9 +66,20 @@ public final class ProtoJson {
 
   /** Like {@link #parse}, but returns the bytes that protobuf would encode for the message. */
   public static byte[] toProtobuf(byte[] json, Descriptor type) {
+    return readDocument(
+        json, parser -> new JsonMessageReader(parser).readDocument(MessageLayout.of(type)));
+  }
+
+  /** Reads a whole JSON document. */
+  public interface DocumentReader<T> {
+    T readDocument(JsonParser parser) throws IOException;
+  }
+
+  /** Runs {@code reader} on UTF-8 {@code json}, with the limits and errors of {@link #parse}. */
+  public static <T> T readDocument(byte[] json, DocumentReader<T> reader) {
     CharBuffer text = decodeUtf8(json);
     try (JsonParser parser = FACTORY.createParser(text.array(), 0, text.limit())) {
-      return new JsonMessageReader(parser).readDocument(MessageLayout.of(type));
+      return reader.readDocument(parser);
     } catch (JsonProcessingException e) {
       // Jackson's message quotes the input, which may contain a key or a property value.
       JsonLocation location = e.getLocation();

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sets the CPUs and time slices of threads on Linux. Unbound, loops that wake each other queue on
@@ -24,7 +25,39 @@ public final class ThreadScheduling {
   private static final String SYSTEM =
       System.getProperty("os.name") + " " + System.getProperty("os.arch");
 
+  /** Longer than that of an event loop, which therefore preempts a carrier when it wakes. */
+  private static final long CARRIER_TIME_SLICE_US = 3000;
+
+  /** Created on first use, because only a node's JVM is sure to export its class. */
+  private static final class Carriers {
+    static final ThreadLocal<@Nullable Boolean> IS_PREPARED = createCarrierLocal();
+
+    @SuppressWarnings("unchecked")
+    private static ThreadLocal<@Nullable Boolean> createCarrierLocal() {
+      try {
+        return Class.forName("jdk.internal.misc.CarrierThreadLocal")
+            .asSubclass(ThreadLocal.class)
+            .getConstructor()
+            .newInstance();
+      } catch (ReflectiveOperationException e) {
+        throw new LinkageError("the JVM needs the options of conf/jvm.options", e);
+      }
+    }
+  }
+
   private ThreadScheduling() {}
+
+  /**
+   * Undoes, once per carrier, what the carrier of the calling virtual thread has inherited from the
+   * event loop that caused its start: one CPU, and a short time slice.
+   */
+  public static void prepareCarrier() {
+    if (Thread.currentThread().isVirtual() && Carriers.IS_PREPARED.get() == null) {
+      Carriers.IS_PREPARED.set(true);
+      unbind();
+      setTimeSlice(CARRIER_TIME_SLICE_US);
+    }
+  }
 
   /** Returns a builder of daemon threads that yield to the event loops; see conf/jvm.options. */
   @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on it.

@@ -7,6 +7,7 @@ import io.raftgraph.engine.query.scatter.Scatter;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.traversal.ScanVerticesOperator;
 import io.raftgraph.protocol.v1.ScanVerticesRequest;
+import io.raftgraph.protocol.v1.ScanVerticesResponse;
 import io.raftgraph.protocol.wire.MalformedDataException;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
@@ -31,6 +32,7 @@ public final class VertexScan {
   private final int shardCount;
   private long remainingVertexCount;
   private int partCount;
+  private long examinedCount;
 
   private VertexScan(QueryExecution execution, ScanVerticesRequest request) {
     this.execution = execution;
@@ -81,20 +83,28 @@ public final class VertexScan {
     part.vertexFields().writeTo(execution.getResponse());
     remainingVertexCount -= part.vertexCount();
     partCount++;
+    examinedCount += part.examinedCount();
     return new Position(part.lastId().isEmpty() ? shard + 1 : shard, part.lastId().copy());
   }
 
   private void continueAt(Position position) {
     if (position.shard() == shardCount) {
-      execution.respond();
+      respond();
     } else if (isPageFull()) {
       WireWriter encoded = new WireWriter().writeVarint(position.shard());
       position.lastId().writeDelimited(encoded);
       PageToken.writeField(getQuery(), encoded, execution.getResponse());
-      execution.respond();
+      respond();
     } else {
       readPart(position);
     }
+  }
+
+  private void respond() {
+    execution
+        .getResponse()
+        .writeVarintField(ScanVerticesResponse.VERTICES_EXAMINED_FIELD_NUMBER, examinedCount);
+    execution.respond();
   }
 
   private boolean isPageFull() {

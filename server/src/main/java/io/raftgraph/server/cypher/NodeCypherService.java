@@ -1,0 +1,191 @@
+package io.raftgraph.server.cypher;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.raftgraph.cypher.StatementCompiler;
+import io.raftgraph.cypher.budget.Limits;
+import io.raftgraph.cypher.error.CypherException;
+import io.raftgraph.cypher.error.ErrorKind;
+import io.raftgraph.cypher.execution.CompiledStatement;
+import io.raftgraph.cypher.session.CypherService;
+import io.raftgraph.cypher.session.CypherSession;
+import io.raftgraph.engine.Engine;
+import io.raftgraph.engine.runtime.Settings;
+import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.server.config.CypherSettings;
+import io.raftgraph.server.config.ServerSettings;
+import io.raftgraph.server.cypher.store.NativeErrors;
+import io.raftgraph.server.loop.ServerLoop;
+import io.raftgraph.server.loop.ThreadScheduling;
+import io.raftgraph.server.security.Authenticator;
+import io.raftgraph.server.security.Principal;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.random.RandomGenerator;
+import java.util.random.RandomGeneratorFactory;
+import org.jspecify.annotations.Nullable;
+
+/** What all Cypher sessions of a node share. Thread-safe. */
+public final class NodeCypherService implements CypherService {
+  /** Statements and open transactions take at most this fraction of the heap. */
+  private static final int HEAP_DIVISOR = 4;
+
+  /** A longer statement can take a second to compile, without a point at which it yields. */
+  private static final int MAX_INLINE_COMPILE_LENGTH = 2048;
+
+  private static final int SEED_BYTES = 48;
+
+  private final Authenticator authenticator;
+  private final int loopCount;
+  private final Limits defaultLimits;
+  private final Duration maxTimeout;
+  private final StatementCompiler compiler = new StatementCompiler();
+  private final Executor compileExecutor =
+      Executors.newSingleThreadExecutor(
+          ThreadScheduling.createLowPriorityBuilder().name("cypher-compiler").factory());
+  private final StatementMemory memory =
+      new StatementMemory(Runtime.getRuntime().maxMemory() / HEAP_DIVISOR);
+  private final StatementScheduler scheduler;
+
+  /** Splits into the generators of keys and request ids. Guarded by itself. */
+  private final RandomGenerator.SplittableGenerator random;
+
+  private final AtomicInteger runningCount = new AtomicInteger();
+  private final Counter successCounter;
+  private final Counter failureCounter;
+  private volatile @Nullable Engine engine;
+  private volatile int shardCount;
+  private volatile boolean isStopping;
+
+  public NodeCypherService(Settings settings, Authenticator authenticator, MeterRegistry registry) {
+    this.authenticator = authenticator;
+    loopCount = settings.get(ServerSettings.EVENT_LOOPS);
+    scheduler = new StatementScheduler(loopCount);
+    maxTimeout = settings.get(CypherSettings.MAX_TIMEOUT);
+    // A statement that runs alone must reach its own limit first, so that its error is not retried.
+    defaultLimits =
+        new Limits(
+            settings.get(CypherSettings.TIMEOUT),
+            Math.min(settings.get(CypherSettings.MAX_MEMORY), memory.getMaxReservationBytes() / 2),
+            settings.get(CypherSettings.MAX_EDGES_EXAMINED),
+            settings.get(CypherSettings.MAX_VERTICES_SCANNED));
+    byte[] seed = new byte[SEED_BYTES];
+    new SecureRandom().nextBytes(seed);
+    random =
+        RandomGeneratorFactory.<RandomGenerator.SplittableGenerator>of("L128X128MixRandom")
+            .create(seed);
+    successCounter = registry.counter("raftgraph.cypher.statements", "outcome", "success");
+    failureCounter = registry.counter("raftgraph.cypher.statements", "outcome", "failure");
+    Gauge.builder("raftgraph.cypher.memory.bytes", memory::getUsedBytes).register(registry);
+  }
+
+  /** Starts to serve. Must precede the start of the loops of {@code newEngine}. */
+  public void attachEngine(Engine newEngine) {
+    shardCount = newEngine.getNode().getControlLoop().getTopology().getShardCount();
+    engine = newEngine;
+  }
+
+  /** Refuses further statements and commits, and ends the long statements. */
+  public void stopAdmitting() {
+    isStopping = true;
+  }
+
+  /** Returns whether no statement or commit runs, except those that wait for their clients. */
+  public boolean isIdle() {
+    return runningCount.get() == 0;
+  }
+
+  /** Returns the memory limit of one statement. */
+  public long getMaxMemoryBytes() {
+    return defaultLimits.maxMemoryBytes();
+  }
+
+  /** Returns an empty reservation, for a listener's own buffers. */
+  public StatementMemory.Reservation createReservation() {
+    return memory.createReservation();
+  }
+
+  @Override
+  public CypherSession openSession(@Nullable String token) {
+    try {
+      return openSessionFor(
+          authenticator.authenticate(token == null ? null : "Bearer " + token, false));
+    } catch (RaftGraphException e) {
+      throw NativeErrors.convertError(e.getDetail());
+    }
+  }
+
+  /** Like {@link #openSession}, for a caller that is already authenticated. */
+  public CypherSession openSessionFor(Principal principal) {
+    int loopIndex =
+        Thread.currentThread() instanceof ServerLoop loop
+            ? loop.getIndex()
+            : ThreadLocalRandom.current().nextInt(loopCount);
+    RandomGenerator sessionRandom;
+    synchronized (random) {
+      sessionRandom = random.split();
+    }
+    return new NodeSession(this, principal, loopIndex, sessionRandom, memory.createReservation());
+  }
+
+  Engine requireEngine() {
+    Engine attached = engine;
+    if (attached == null) {
+      throw new CypherException(
+          ErrorKind.UNAVAILABLE, "This node is starting or is not yet in a cluster; retry");
+    }
+    return attached;
+  }
+
+  void checkNotStopping() {
+    if (isStopping) {
+      throw new CypherException(
+          ErrorKind.UNAVAILABLE, "This node is stopping; retry on another node");
+    }
+  }
+
+  int getShardCount() {
+    return shardCount;
+  }
+
+  StatementScheduler getScheduler() {
+    return scheduler;
+  }
+
+  Limits createLimits(@Nullable Duration timeout) {
+    return timeout == null
+        ? defaultLimits
+        : new Limits(
+            Collections.min(List.of(timeout, maxTimeout)),
+            defaultLimits.maxMemoryBytes(),
+            defaultLimits.maxEdgesExamined(),
+            defaultLimits.maxVerticesScanned());
+  }
+
+  CompiledStatement compileStatement(String text, StatementRun run) {
+    CompiledStatement cached = compiler.findCached(text);
+    if (cached != null) {
+      return cached;
+    }
+    return text.length() <= MAX_INLINE_COMPILE_LENGTH
+        ? compiler.compile(text)
+        : run.awaitResult(
+            CompletableFuture.supplyAsync(() -> compiler.compile(text), compileExecutor));
+  }
+
+  void countRunning(int change) {
+    runningCount.addAndGet(change);
+  }
+
+  void countOutcome(boolean isSuccess) {
+    (isSuccess ? successCounter : failureCounter).increment();
+  }
+}

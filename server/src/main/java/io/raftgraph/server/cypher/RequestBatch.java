@@ -1,0 +1,147 @@
+package io.raftgraph.server.cypher;
+
+import com.google.protobuf.MessageLite;
+import io.raftgraph.engine.admission.RequestPriority;
+import io.raftgraph.engine.admission.RequestScheduler;
+import io.raftgraph.engine.admission.ScheduledRequest;
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.RequestContext;
+import io.raftgraph.protocol.Errors;
+import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.v1.ErrorDetail;
+import io.raftgraph.protocol.v1.WriteRequest;
+import io.raftgraph.server.api.RequestDispatcher;
+import io.raftgraph.server.cypher.store.NativeApi.Reply;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Native requests that are admitted as one, and run concurrently on one loop. A statement's thread
+ * creates the batch, and is woken once, after the last reply. In between, the loop owns it.
+ */
+final class RequestBatch extends ScheduledRequest {
+  private static final Logger LOG = LoggerFactory.getLogger(RequestBatch.class);
+  private static final byte[] NO_RESPONSE = new byte[0];
+
+  private final EngineLoop loop;
+  private final RequestScheduler scheduler;
+  private final String principal;
+  private final List<? extends MessageLite> requests;
+  private final byte[][] encodedRequests;
+  private final boolean isWrite;
+  private final long maxResponseBytes;
+  private final Reply[] replies;
+  private final CompletableFuture<List<Reply>> result = new CompletableFuture<>();
+  private int pendingCount;
+  private long responseBytes;
+
+  /** {@code requests} are one or more reads, or one or more writes. */
+  RequestBatch(
+      EngineLoop loop,
+      RequestScheduler scheduler,
+      String principal,
+      List<? extends MessageLite> requests,
+      long maxResponseBytes) {
+    this.loop = loop;
+    this.scheduler = scheduler;
+    this.principal = principal;
+    this.requests = requests;
+    this.maxResponseBytes = maxResponseBytes;
+    isWrite = requests.getFirst() instanceof WriteRequest;
+    pendingCount = requests.size();
+    replies = new Reply[pendingCount];
+    encodedRequests = new byte[pendingCount][];
+    Arrays.setAll(encodedRequests, index -> requests.get(index).toByteArray());
+  }
+
+  /** Cancelling the returned future cancels the reads. */
+  CompletableFuture<List<Reply>> submit(RequestPriority priority, int rank) {
+    setPriority(priority, rank);
+    loop.execute(
+        () -> {
+          loop.markActive();
+          if (scheduler.tryStartRequest(this, isWrite)) {
+            startQueued();
+          } else {
+            scheduler.queueRequest(this);
+          }
+        });
+    return result;
+  }
+
+  @Override
+  protected void startQueued() {
+    for (int index = 0; index < replies.length; index++) {
+      MessageLite request = requests.get(index);
+      byte[] encoded = encodedRequests[index];
+      Call call = new Call(index);
+      try {
+        loop.getEndpoints()
+            .handleEncoded(
+                request.getClass(), encoded, 0, encoded.length, (_, _, _) -> request, call);
+      } catch (RuntimeException e) {
+        LOG.error("the handler of {} failed", request.getClass().getSimpleName(), e);
+        call.fail(
+            isWrite ? ErrorCode.OUTCOME_UNKNOWN : ErrorCode.INTERNAL,
+            "internal error; see the node's log");
+      }
+    }
+  }
+
+  @Override
+  protected void refuseQueued() {
+    for (int index = 0; index < replies.length; index++) {
+      recordReply(index, new Reply(NO_RESPONSE, RequestDispatcher.OVERLOADED));
+    }
+  }
+
+  private void recordReply(int index, Reply reply) {
+    if (replies[index] == null) {
+      replies[index] = reply;
+      if (--pendingCount == 0) {
+        scheduler.finishRequest(this);
+        result.complete(Arrays.asList(replies));
+      }
+    }
+  }
+
+  private final class Call implements RequestContext {
+    private final int index;
+
+    Call(int index) {
+      this.index = index;
+    }
+
+    @Override
+    public String getPrincipal() {
+      return principal;
+    }
+
+    @Override
+    public boolean isCancelled() {
+      return result.isCancelled();
+    }
+
+    @Override
+    public void respond(byte[] encodedResponse, int offset, int length) {
+      responseBytes += length;
+      if (responseBytes > maxResponseBytes) {
+        fail(
+            Errors.createDetail(
+                ErrorCode.LIMIT_EXCEEDED,
+                "The statement exceeded its limit of " + maxResponseBytes + " bytes of memory"));
+      } else {
+        recordReply(
+            index, new Reply(Arrays.copyOfRange(encodedResponse, offset, offset + length), null));
+      }
+    }
+
+    @Override
+    public void fail(ErrorDetail error) {
+      recordReply(index, new Reply(NO_RESPONSE, error));
+    }
+  }
+}

@@ -1,0 +1,206 @@
+package io.raftgraph.server.cypher;
+
+import io.raftgraph.cypher.budget.Budget;
+import io.raftgraph.cypher.budget.Limits;
+import io.raftgraph.cypher.error.CypherException;
+import io.raftgraph.cypher.error.ErrorKind;
+import io.raftgraph.cypher.session.ResultConsumer;
+import io.raftgraph.engine.Engine;
+import io.raftgraph.engine.activity.TrackedStatement;
+import io.raftgraph.engine.admission.RequestPriority;
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.protocol.RequestRanks;
+import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.server.loop.ThreadScheduling;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One statement or commit while it runs: its budget, its priority, and every wait of its thread.
+ * Confined to that thread, except for {@link #cancel}.
+ */
+final class StatementRun {
+  /**
+   * A statement with more steps is long. Counting work instead of time keeps a busy or cold node
+   * from demoting risk checks, which take a few thousand.
+   */
+  private static final long MAX_SHORT_STEPS = 100_000;
+
+  /** Listing costs two tasks on a loop, so younger statements show only as their native reads. */
+  private static final long LISTING_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  private final NodeCypherService service;
+  private final Engine engine;
+  private final EngineLoop loop;
+  private final String principal;
+  private final String text;
+  private final StatementMemory.Reservation memory;
+  private final LongSupplier bufferedBytes;
+  private final StatementScheduler.Turn turn;
+  private final long startNs = System.nanoTime();
+  private final Budget budget;
+
+  /** Null once the run has ended. Guarded by this. */
+  private @Nullable Thread thread = Thread.currentThread();
+
+  private @Nullable TrackedStatement listing;
+  private boolean isUnanchored;
+  private long peakBytes;
+
+  /** The time spent waiting for the client, which the budget's clock leaves out. */
+  private long pausedNs;
+
+  /** {@code bufferedBytes} gives the size of the transaction's writes. */
+  StatementRun(
+      NodeCypherService service,
+      EngineLoop loop,
+      String principal,
+      String text,
+      Limits limits,
+      StatementMemory.Reservation memory,
+      LongSupplier bufferedBytes) {
+    this.service = service;
+    this.engine = service.requireEngine();
+    this.loop = loop;
+    this.principal = principal;
+    this.text = text;
+    this.memory = memory;
+    this.bufferedBytes = bufferedBytes;
+    turn = service.getScheduler().createTurn(engine);
+    budget =
+        new Budget(
+            limits, () -> System.nanoTime() - pausedNs, this::onTimeSliceEnd, this::reserveMemory);
+    ThreadScheduling.prepareCarrier();
+    reserveMemory(1);
+  }
+
+  Budget getBudget() {
+    return budget;
+  }
+
+  /** Makes the statement long from its start. */
+  void markUnanchored() {
+    isUnanchored = true;
+  }
+
+  RequestPriority getPriority() {
+    return isLong() ? RequestPriority.BULK : RequestPriority.LIVE;
+  }
+
+  /** All requests of a statement share a rank, so that an overloaded node serves all or none. */
+  int getRank() {
+    return RequestRanks.computeRank(startNs);
+  }
+
+  synchronized void cancel() {
+    budget.cancel();
+    if (thread != null) {
+      thread.interrupt();
+    }
+  }
+
+  /** Returns the result of {@code future}, or cancels it when the statement must end. */
+  <T> T awaitResult(Future<T> future) {
+    try {
+      turn.end();
+      T result = future.get(budget.getRemainingTime().toNanos(), TimeUnit.NANOSECONDS);
+      resumeComputation();
+      return result;
+    } catch (InterruptedException | TimeoutException e) {
+      future.cancel(false);
+      throw createAbortError();
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e);
+    }
+  }
+
+  /** Must precede a wait that nothing interrupts. */
+  void releaseTurn() {
+    turn.release();
+  }
+
+  void awaitDemand(ResultConsumer consumer) {
+    turn.release();
+    long pauseStartNs = System.nanoTime();
+    updateListing();
+    service.countRunning(-1);
+    try {
+      consumer.awaitDemand();
+      pausedNs += System.nanoTime() - pauseStartNs;
+      resumeComputation();
+    } catch (InterruptedException e) {
+      throw createAbortError();
+    } finally {
+      service.countRunning(1);
+    }
+  }
+
+  /** Must be called exactly once. {@code errorKind} is null after a success. */
+  void finish(@Nullable ErrorKind errorKind) {
+    synchronized (this) {
+      thread = null;
+    }
+    Thread.interrupted();
+    turn.release();
+    if (listing != null) {
+      listing.finish(budget.getEdgesExamined(), toErrorCode(errorKind));
+    }
+  }
+
+  private static @Nullable ErrorCode toErrorCode(@Nullable ErrorKind kind) {
+    return kind == null ? null : CypherErrors.toNativeCode(kind);
+  }
+
+  private boolean isLong() {
+    return isUnanchored || budget.getStepCount() > MAX_SHORT_STEPS;
+  }
+
+  private void onTimeSliceEnd() {
+    reserveMemory(peakBytes);
+    if (System.nanoTime() - startNs > LISTING_DELAY_NS) {
+      updateListing();
+    }
+    if (isLong()) {
+      service.checkNotStopping();
+      try {
+        turn.end();
+        resumeComputation();
+      } catch (InterruptedException e) {
+        throw createAbortError();
+      }
+    }
+  }
+
+  private void resumeComputation() throws InterruptedException {
+    if (isLong()) {
+      turn.begin(budget.getRemainingTime().toNanos());
+      ThreadScheduling.prepareCarrier();
+    }
+  }
+
+  private long reserveMemory(long statementBytes) {
+    peakBytes = Math.max(peakBytes, statementBytes);
+    long writeBytes = bufferedBytes.getAsLong();
+    return memory.resize(peakBytes + writeBytes) - writeBytes;
+  }
+
+  private void updateListing() {
+    if (listing == null) {
+      listing =
+          engine
+              .getActivity()
+              .trackStatement(loop, principal, text, System.nanoTime() - startNs, this::cancel);
+    }
+    listing.setExaminedEdges(budget.getEdgesExamined());
+  }
+
+  private CypherException createAbortError() {
+    return budget.getRemainingTime().isPositive()
+        ? Budget.createCancellationError()
+        : budget.createTimeoutError();
+  }
+}

@@ -1,0 +1,256 @@
+package io.raftgraph.server.cypher.store;
+
+import io.raftgraph.cypher.error.CypherException;
+import io.raftgraph.cypher.error.ErrorKind;
+import io.raftgraph.cypher.graph.Mutation;
+import io.raftgraph.cypher.value.VertexId;
+import io.raftgraph.graph.mutation.MutationValidator;
+import io.raftgraph.graph.store.Slice;
+import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.ShardRouting;
+import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.v1.ErrorDetail;
+import io.raftgraph.protocol.v1.WriteRequest;
+import io.raftgraph.protocol.v1.WriteResponse;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends one transaction's mutations, as one atomic request if they are decided in one shard.
+ *
+ * <p>Otherwise each shard gets its own request, in up to three phases: edge deletes, vertex
+ * mutations, edge puts. An edge's in half changes its target's shard, so within one phase it could
+ * create a vertex before that vertex's own put, or still exist when that vertex is deleted.
+ *
+ * <p>Drivers run a transaction again after a transient error, so one is raised only if no attempt
+ * can have been applied.
+ */
+final class Commit {
+  /** A commit has at least this time, because giving up leaves its outcome unknown. */
+  private static final long MIN_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
+
+  private static final long MAX_ATTEMPT_MS = 5000;
+  private static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /** Without {@code first_attempt_time_ms}, a late retry could be applied again. */
+  private static final ErrorDetail NO_CLUSTER_TIME =
+      ErrorDetail.newBuilder()
+          .setCode(ErrorCode.UNAVAILABLE)
+          .setMessage("this node has not yet synchronized its clock with the cluster; retry")
+          .build();
+
+  private static final int MAX_LISTED_VERTICES = 20;
+
+  /** After these, no attempt with the same request id was applied, or will be. */
+  private static final Set<ErrorCode> FINAL_REFUSALS =
+      Set.of(ErrorCode.CONDITION_FAILED, ErrorCode.INVALID_ARGUMENT, ErrorCode.LIMIT_EXCEEDED);
+
+  private enum State {
+    NOT_APPLIED("Not applied"),
+    UNKNOWN("Possibly applied"),
+    APPLIED("Applied");
+
+    private final String description;
+
+    State(String description) {
+      this.description = description;
+    }
+  }
+
+  /** The mutations of one phase and shard. */
+  private static final class Part {
+    final List<Mutation> mutations = new ArrayList<>();
+    final WriteRequest.Builder request = WriteRequest.newBuilder();
+    State state = State.NOT_APPLIED;
+
+    /** The error of the last attempt. */
+    @Nullable ErrorDetail error;
+
+    boolean isRefused() {
+      return error != null && FINAL_REFUSALS.contains(error.getCode());
+    }
+  }
+
+  private final NativeApi api;
+  private final RandomGenerator random;
+  private final Bookmarks bookmarks;
+  private final long deadlineNs;
+  private final List<Part> parts = new ArrayList<>();
+
+  Commit(NativeApi api, RandomGenerator random, Bookmarks bookmarks, Duration timeout) {
+    this.api = api;
+    this.random = random;
+    this.bookmarks = bookmarks;
+    deadlineNs = api.getMonotonicTimeNs() + Math.max(timeout.toNanos(), MIN_TIMEOUT_NS);
+  }
+
+  void applyMutations(List<Mutation> mutations) {
+    long firstAttemptTimeMs = api.getClusterTimeMs();
+    if (firstAttemptTimeMs == 0) {
+      throw NativeErrors.convertError(NO_CLUSTER_TIME);
+    }
+    Collection<Map<Integer, Part>> phases = splitMutations(mutations, firstAttemptTimeMs);
+    if (parts.size() > 1) {
+      validateParts();
+    }
+    for (Map<Integer, Part> phase : phases) {
+      sendPhase(phase.values());
+      for (Part part : phase.values()) {
+        if (part.error != null) {
+          throw createFailure(part.error);
+        }
+      }
+    }
+  }
+
+  /** Returns each phase's parts by shard. */
+  private Collection<Map<Integer, Part>> splitMutations(
+      List<Mutation> mutations, long firstAttemptTimeMs) {
+    int[] shards =
+        mutations.stream()
+            .map(mutation -> Messages.toMessage(mutation.getDecidingVertex()))
+            .mapToInt(vertex -> ShardRouting.getShard(vertex, api.getShardCount()))
+            .toArray();
+    boolean isAtomic = Arrays.stream(shards).allMatch(shard -> shard == shards[0]);
+    Map<Integer, Map<Integer, Part>> phases = new TreeMap<>();
+    for (int i = 0; i < shards.length; i++) {
+      Mutation mutation = mutations.get(i);
+      Part part =
+          phases
+              .computeIfAbsent(isAtomic ? 0 : getPhase(mutation), _ -> new TreeMap<>())
+              .computeIfAbsent(shards[i], _ -> addPart(firstAttemptTimeMs));
+      part.mutations.add(mutation);
+      part.request.addMutations(Messages.toMessage(mutation));
+    }
+    return phases.values();
+  }
+
+  private static int getPhase(Mutation mutation) {
+    return switch (mutation) {
+      case Mutation.DeleteEdge _ -> 0;
+      case Mutation.PutVertex _, Mutation.DeleteVertex _ -> 1;
+      case Mutation.PutEdge _ -> 2;
+    };
+  }
+
+  private Part addPart(long firstAttemptTimeMs) {
+    Part part = new Part();
+    part.request
+        .setRequestId(new UUID(random.nextLong(), random.nextLong()).toString())
+        .setRequestIdIsUnique(true)
+        .setFirstAttemptTimeMs(firstAttemptTimeMs)
+        // This only permits several deciding vertices; one shard's mutations are always atomic.
+        .setAllowPartial(true);
+    parts.add(part);
+    return part;
+  }
+
+  /** Refuses an invalid mutation before any part is sent. */
+  private void validateParts() {
+    MutationValidator validator = new MutationValidator();
+    try {
+      for (Part part : parts) {
+        for (int i = 0; i < part.mutations.size(); i++) {
+          validator.validate(Slice.of(part.request.getMutations(i).toByteArray()), i);
+        }
+      }
+    } catch (RaftGraphException e) {
+      throw NativeErrors.convertError(e.getDetail());
+    }
+  }
+
+  /** Retries until the deadline, unless the whole transaction can still fail without an effect. */
+  private void sendPhase(Collection<Part> phase) {
+    List<Part> pending = List.copyOf(phase);
+    while (true) {
+      long remainingMs = TimeUnit.NANOSECONDS.toMillis(deadlineNs - api.getMonotonicTimeNs());
+      int timeoutMs = (int) Math.clamp(remainingMs, MAX_ATTEMPT_MS / 5, MAX_ATTEMPT_MS);
+      List<NativeApi.Reply> replies =
+          api.writeAll(
+              pending.stream().map(part -> part.request.setTimeoutMs(timeoutMs).build()).toList());
+      for (int i = 0; i < pending.size(); i++) {
+        recordReply(pending.get(i), replies.get(i));
+      }
+      pending = pending.stream().filter(part -> part.error != null && !part.isRefused()).toList();
+      if (pending.isEmpty() || hasNoEffect() || api.getMonotonicTimeNs() - deadlineNs >= 0) {
+        return;
+      }
+      api.sleep(RETRY_DELAY_NS);
+    }
+  }
+
+  private void recordReply(Part part, NativeApi.Reply reply) {
+    ErrorDetail error = reply.error();
+    part.error = error;
+    if (error == null) {
+      part.state = State.APPLIED;
+      bookmarks.add(Messages.parseResponse(reply.response(), WriteResponse.parser()).getBookmark());
+    } else if (part.isRefused()) {
+      part.state = State.NOT_APPLIED;
+    } else if (error.getCode() == ErrorCode.OUTCOME_UNKNOWN
+        || error.getCode() == ErrorCode.PARTIALLY_APPLIED) {
+      part.state = State.UNKNOWN;
+    }
+  }
+
+  private boolean hasNoEffect() {
+    return parts.stream().allMatch(part -> part.state == State.NOT_APPLIED);
+  }
+
+  private CypherException createFailure(ErrorDetail error) {
+    if (hasNoEffect()) {
+      return NativeErrors.convertError(error);
+    }
+    String cause =
+        FINAL_REFUSALS.contains(error.getCode())
+            ? NativeErrors.convertError(error).getMessage()
+            : error.getCode() + ": " + error.getMessage();
+    if (parts.size() == 1) {
+      return new CypherException(
+          ErrorKind.OUTCOME_UNKNOWN,
+          "The transaction may or may not have been applied; read its result before you run it again. "
+              + cause);
+    }
+    StringBuilder message = new StringBuilder("The transaction may be applied only in part. ");
+    message.append(cause).append('.');
+    for (State state : List.of(State.APPLIED, State.UNKNOWN, State.NOT_APPLIED)) {
+      List<String> changes =
+          parts.stream()
+              .filter(part -> part.state == state)
+              .flatMap(part -> part.mutations.stream())
+              .map(Commit::describeMutation)
+              .distinct()
+              .toList();
+      if (!changes.isEmpty()) {
+        message.append(' ').append(state.description).append(": ");
+        message.append(
+            changes.stream().limit(MAX_LISTED_VERTICES).collect(Collectors.joining(", ")));
+        int omittedCount = changes.size() - MAX_LISTED_VERTICES;
+        message.append(omittedCount > 0 ? ", and " + omittedCount + " more." : ".");
+      }
+    }
+    return new CypherException(ErrorKind.PARTIALLY_APPLIED, message.toString());
+  }
+
+  private static String describeMutation(Mutation mutation) {
+    VertexId vertex = mutation.getDecidingVertex();
+    String node = "(:%s {key: %s})".formatted(vertex.label(), CypherException.quote(vertex.key()));
+    return switch (mutation) {
+      case Mutation.PutVertex _ -> "writing " + node;
+      case Mutation.DeleteVertex _ -> "deleting " + node;
+      case Mutation.PutEdge _ -> "writing relationships from " + node;
+      case Mutation.DeleteEdge _ -> "deleting relationships from " + node;
+    };
+  }
+}

@@ -1,0 +1,40 @@
+package io.raftgraph.server.cypher.store;
+
+import com.google.protobuf.MessageLite;
+import io.raftgraph.cypher.budget.Budget;
+import io.raftgraph.graph.schema.CompiledSchema;
+import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.v1.ErrorDetail;
+import io.raftgraph.protocol.v1.WriteRequest;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Blocking access to a node's engine. The server and the simulator both implement it. */
+public interface NativeApi {
+  /** An encoded response, which is empty if there is an {@code error}. */
+  record Reply(byte[] response, @Nullable ErrorDetail error) {}
+
+  /**
+   * Runs {@code requests} concurrently, and returns their encoded responses in order. It stops
+   * waiting when {@code budget} is cancelled or times out.
+   *
+   * @throws RaftGraphException if one of them fails
+   */
+  List<byte[]> readAll(List<? extends MessageLite> requests, Budget budget);
+
+  /** Runs {@code requests} concurrently, and waits for all replies even after a cancellation. */
+  List<Reply> writeAll(List<WriteRequest> requests);
+
+  /** Waits before a retry. */
+  void sleep(long durationNs);
+
+  long getMonotonicTimeNs();
+
+  /** Returns the value for {@code first_attempt_time_ms}, or 0 if the node has none yet. */
+  long getClusterTimeMs();
+
+  int getShardCount();
+
+  /** Returns the newest schema that the node knows, which may be outdated. */
+  CompiledSchema getCachedSchema();
+}

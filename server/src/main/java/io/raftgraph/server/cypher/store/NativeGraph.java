@@ -1,0 +1,185 @@
+package io.raftgraph.server.cypher.store;
+
+import io.raftgraph.cypher.budget.Budget;
+import io.raftgraph.cypher.graph.Condition;
+import io.raftgraph.cypher.graph.Expansion;
+import io.raftgraph.cypher.graph.Graph;
+import io.raftgraph.cypher.graph.Mutation;
+import io.raftgraph.cypher.graph.Page;
+import io.raftgraph.cypher.graph.SchemaName;
+import io.raftgraph.cypher.graph.Vertex;
+import io.raftgraph.cypher.session.TransactionOptions;
+import io.raftgraph.cypher.value.Direction;
+import io.raftgraph.cypher.value.Edge;
+import io.raftgraph.cypher.value.EdgeId;
+import io.raftgraph.cypher.value.VertexId;
+import io.raftgraph.protocol.v1.Degree;
+import io.raftgraph.protocol.v1.GetRequest;
+import io.raftgraph.protocol.v1.GetResponse;
+import io.raftgraph.protocol.v1.ScanVerticesRequest;
+import io.raftgraph.protocol.v1.ScanVerticesResponse;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** The cluster's graph as one transaction reads and writes it. Not thread-safe. */
+public final class NativeGraph implements Graph {
+  private final NativeApi api;
+  private final Bookmarks bookmarks;
+  private final ReadClient client;
+  private final SchemaNames schemaNames;
+  private final RandomGenerator random;
+
+  /** {@code random} generates request ids, so it must differ between transactions and nodes. */
+  public NativeGraph(NativeApi api, TransactionOptions options, RandomGenerator random) {
+    this.api = api;
+    this.random = random;
+    bookmarks = new Bookmarks(options.bookmarks());
+    client = new ReadClient(api, options, bookmarks);
+    schemaNames = new SchemaNames(api, client);
+  }
+
+  /** Returns a bookmark of the received bookmarks and all writes so far, or the empty string. */
+  public String getBookmark() {
+    return bookmarks.getMerged();
+  }
+
+  @Override
+  public void checkNames(Set<SchemaName> names, Budget budget) {
+    schemaNames.checkNames(names, budget);
+  }
+
+  @Override
+  public @Nullable List<String> findDeclaredLabels(SchemaName.Kind kind, Budget budget) {
+    return schemaNames.findDeclaredLabels(kind, budget);
+  }
+
+  @Override
+  public List<Vertex> getVertices(Collection<VertexId> ids, Budget budget) {
+    return getExisting(
+        ids.stream().filter(Messages::isStorable).toList(),
+        id -> client.createGet().setVertex(Messages.toMessage(id)),
+        (id, found) ->
+            new Vertex(id, Messages.fromProperties(found.getPropertiesList()), found.getVersion()),
+        budget);
+  }
+
+  @Override
+  public List<Edge> getEdges(Collection<EdgeId> ids, Budget budget) {
+    budget.countEdges(ids.size());
+    return getExisting(
+        ids.stream().filter(Messages::isStorable).toList(),
+        id ->
+            client
+                .createGet()
+                .setEdge(
+                    GetRequest.EdgeId.newBuilder()
+                        .setSource(Messages.toMessage(id.source()))
+                        .setLabel(id.label())
+                        .setTarget(Messages.toMessage(id.target()))
+                        .setKey(id.key())),
+        (id, found) ->
+            new Edge(
+                id,
+                found.getTimestampMs(),
+                Messages.fromProperties(found.getPropertiesList()),
+                found.getVersion()),
+        budget);
+  }
+
+  @Override
+  public long[] countEdges(
+      List<VertexId> vertices, Direction direction, Set<String> labels, Budget budget) {
+    Map<VertexId, Long> counts = new HashMap<>();
+    getExisting(
+            vertices.stream().distinct().filter(Messages::isStorable).toList(),
+            id -> client.createGet().setVertex(Messages.toMessage(id)).setIncludeDegrees(true),
+            (id, found) -> Map.entry(id, sumDegrees(found, direction, labels)),
+            budget)
+        .forEach(count -> counts.put(count.getKey(), count.getValue()));
+    return vertices.stream().mapToLong(id -> counts.getOrDefault(id, 0L)).toArray();
+  }
+
+  private static long sumDegrees(GetResponse vertex, Direction direction, Set<String> labels) {
+    return vertex.getDegreesList().stream()
+        .filter(degree -> degree.getDirection().name().equals(direction.name()))
+        .filter(degree -> labels.isEmpty() || labels.contains(degree.getLabel()))
+        .mapToLong(Degree::getCount)
+        .sum();
+  }
+
+  private <I, E> List<E> getExisting(
+      List<I> ids,
+      Function<I, GetRequest.Builder> createRequest,
+      BiFunction<I, GetResponse, E> createElement,
+      Budget budget) {
+    List<byte[]> responses =
+        client.readAll(ids.stream().map(id -> createRequest.apply(id).build()).toList(), budget);
+    List<E> elements = new ArrayList<>(ids.size());
+    for (int i = 0; i < ids.size(); i++) {
+      GetResponse response = Messages.parseResponse(responses.get(i), GetResponse.parser());
+      if (response.getFound()) {
+        elements.add(createElement.apply(ids.get(i), response));
+      }
+    }
+    return elements;
+  }
+
+  @Override
+  public Page<Expansion.Match> expand(Expansion expansion, Budget budget) {
+    return new ExpansionCursor(expansion, client, budget).readPage();
+  }
+
+  @Override
+  public Page<Vertex> scanVertices(
+      @Nullable String label, List<Condition> conditions, Budget budget) {
+    if (label != null && !Messages.isStorableLabel(label)) {
+      return new Page<>(List.of(), 0, null);
+    }
+    ScanVerticesRequest.Builder request =
+        label == null
+            ? client.createScan().setAllLabels(true)
+            : client.createScan().setLabel(label);
+    if (!conditions.isEmpty()) {
+      request.setFilter(Messages.toFilter(conditions));
+    }
+    return readScanPage(request, budget);
+  }
+
+  private Page<Vertex> readScanPage(ScanVerticesRequest.Builder request, Budget budget) {
+    byte[] response = client.read(request.build(), budget);
+    ScanVerticesResponse page = Messages.parseResponse(response, ScanVerticesResponse.parser());
+    budget.countScannedVertices(page.getVerticesExamined());
+    List<Vertex> vertices =
+        page.getVerticesList().stream()
+            .map(
+                vertex ->
+                    new Vertex(
+                        new VertexId(vertex.getLabel(), vertex.getKey()),
+                        Messages.fromProperties(vertex.getProperties().getPropertiesList()),
+                        vertex.getVersion()))
+            .toList();
+    request.setPageToken(page.getNextPageToken());
+    return new Page<>(
+        vertices,
+        (long) Messages.HEAP_BYTES_PER_ENCODED_BYTE * response.length,
+        page.hasNextPageToken() ? () -> readScanPage(request, budget) : null);
+  }
+
+  @Override
+  public boolean hasOneShard() {
+    return api.getShardCount() == 1;
+  }
+
+  @Override
+  public void write(List<Mutation> mutations, Budget budget) {
+    new Commit(api, random, bookmarks, budget.getRemainingTime()).applyMutations(mutations);
+  }
+}

@@ -1,0 +1,67 @@
+package io.raftgraph.server.cypher.store;
+
+import io.raftgraph.cypher.budget.Budget;
+import io.raftgraph.cypher.error.CypherException;
+import io.raftgraph.cypher.error.ErrorKind;
+import io.raftgraph.cypher.graph.DataMapping;
+import io.raftgraph.cypher.graph.SchemaName;
+import io.raftgraph.graph.schema.CompiledSchema;
+import io.raftgraph.graph.schema.ElementChecker;
+import io.raftgraph.graph.schema.ElementKind;
+import io.raftgraph.graph.store.Slice;
+import io.raftgraph.protocol.v1.GetSchemaRequest;
+import io.raftgraph.protocol.v1.GetSchemaResponse;
+import io.raftgraph.protocol.v1.Schema;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Checks a statement's names against a strict schema, as native queries are checked. */
+record SchemaNames(NativeApi api, ReadClient client) {
+  /** A refusal is final, so the metadata group confirms the schema first. */
+  void checkNames(Set<SchemaName> names, Budget budget) {
+    if (findViolation(names, api.getCachedSchema()) != null) {
+      String violation = findViolation(names, new CompiledSchema(readSchema(budget)));
+      if (violation != null) {
+        throw new CypherException(ErrorKind.SEMANTIC_ERROR, "The " + violation);
+      }
+    }
+  }
+
+  @Nullable List<String> findDeclaredLabels(SchemaName.Kind kind, Budget budget) {
+    Schema schema = readSchema(budget);
+    Set<String> labels =
+        kind == SchemaName.Kind.EDGE_LABEL
+            ? schema.getEdgesMap().keySet()
+            : schema.getVerticesMap().keySet();
+    return schema.getStrict()
+        ? labels.stream().filter(label -> !label.equals(DataMapping.NO_LABEL)).toList()
+        : null;
+  }
+
+  private Schema readSchema(Budget budget) {
+    byte[] response = client.read(GetSchemaRequest.getDefaultInstance(), budget);
+    return Messages.parseResponse(response, GetSchemaResponse.parser()).getSchema();
+  }
+
+  private static @Nullable String findViolation(Set<SchemaName> names, CompiledSchema schema) {
+    if (!schema.isStrict()) {
+      return null;
+    }
+    ElementChecker checker = new ElementChecker(schema);
+    for (SchemaName name : names) {
+      Slice text = Slice.of(name.name());
+      String violation =
+          switch (name.kind()) {
+            case VERTEX_LABEL -> checker.checkLabel(ElementKind.VERTEX, text);
+            case EDGE_LABEL -> checker.checkLabel(ElementKind.EDGE, text);
+            case VERTEX_PROPERTY -> checker.checkPropertyName(ElementKind.VERTEX, text);
+            case EDGE_PROPERTY -> checker.checkPropertyName(ElementKind.EDGE, text);
+          };
+      if (violation != null) {
+        return violation;
+      }
+    }
+    return null;
+  }
+}
