@@ -28,6 +28,9 @@ public interface ClusterControl extends Closeable {
   /** Like {@link #restartNodes}, but does not wait for an answer. */
   void launchNodes(List<Integer> nodeIds);
 
+  /** Throws an exception with the end of its log if a node has ended without {@link #killNodes}. */
+  void requireRunningNodes();
+
   /** Applies {@code fault} to a running node until the result is closed. */
   Closeable injectFault(int nodeId, SlowFault fault, long seed) throws IOException;
 

@@ -166,6 +166,13 @@ public final class BenchmarkSession implements Closeable {
         control, "the nodes of an external cluster cannot be killed or restarted");
   }
 
+  /** Ends the benchmark if a node that it started has ended by itself. */
+  void requireRunningNodes() {
+    if (control != null) {
+      control.requireRunningNodes();
+    }
+  }
+
   /** Returns the ids of the nodes in the rack that the seed selects for failure. */
   public List<Integer> listNodesOfFailingRack() {
     List<NodeInfo> nodes = getAdminClient().getTopology().getNodes();

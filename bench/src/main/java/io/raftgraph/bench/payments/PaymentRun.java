@@ -199,6 +199,7 @@ public final class PaymentRun {
     while (!load.getDriver().isStopped() && schedule.getMeasuredTime().compareTo(time) < 0) {
       Thread.sleep(
           Collections.min(List.of(SAMPLE_INTERVAL, time.minus(schedule.getMeasuredTime()))));
+      session.requireRunningNodes();
       poll.run();
       if (stopsOnFailure && !load.listFailedLimits(0).isEmpty()) {
         stopLoad();
@@ -268,6 +269,7 @@ public final class PaymentRun {
     long[] previousSequences = new long[0];
     long idleSinceNs = 0;
     while (schedule.getElapsedNs() < deadlineNs) {
+      session.requireRunningNodes();
       long[] sequences = ClusterStatuses.getLastSequences(session.getAdminClient().getStatus());
       if (!Arrays.equals(sequences, previousSequences)) {
         previousSequences = sequences;

@@ -55,6 +55,9 @@ public record PaymentsReport(
   /** The most of the CPU time that other guests may take from a run that counts. */
   private static final double MAX_STEAL_PERCENT = 3;
 
+  private static final boolean BREAKS_DOWN_SECONDS =
+      Boolean.getBoolean("raftgraph.bench.breakdown_by_second");
+
   /** One run of a search. */
   public record Trial(
       int rate,
@@ -159,10 +162,7 @@ public record PaymentsReport(
             .mapToObj(second -> Period.summarize(result, second, second + 1))
             .toList(),
         result.nodeCounters(),
-        (scenario.phases().isEmpty()
-                ? List.of(new Scenario.Phase("all", 0, seconds))
-                : scenario.phases())
-            .stream()
+        listPhases(scenario, seconds).stream()
                 .map(
                     phase ->
                         PhaseTime.create(
@@ -204,6 +204,17 @@ public record PaymentsReport(
         result.violations().getCount(),
         schedule.getRate(),
         failedLimits.isEmpty());
+  }
+
+  private static List<Scenario.Phase> listPhases(Scenario.Report scenario, int seconds) {
+    if (BREAKS_DOWN_SECONDS) {
+      return IntStream.range(0, seconds)
+          .mapToObj(second -> new Scenario.Phase(Integer.toString(second), second, second + 1))
+          .toList();
+    }
+    return scenario.phases().isEmpty()
+        ? List.of(new Scenario.Phase("all", 0, seconds))
+        : scenario.phases();
   }
 
   /** Returns this report as the conclusion of a search. */

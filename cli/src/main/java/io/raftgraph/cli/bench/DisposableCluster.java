@@ -13,6 +13,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** A local cluster whose data is deleted when it is closed, or when the JVM exits before that. */
@@ -20,6 +22,10 @@ final class DisposableCluster implements ClusterControl {
   private final LocalCluster cluster;
   private final PortRange ports;
   private final @Nullable Path temporaryDirectory;
+
+  /** Grows only under the lock, so that a check on another thread misses no kill. */
+  private final Set<Integer> killedNodeIds = ConcurrentHashMap.newKeySet();
+
   private boolean closed;
 
   DisposableCluster(LocalCluster cluster, PortRange ports, @Nullable Path temporaryDirectory) {
@@ -40,18 +46,28 @@ final class DisposableCluster implements ClusterControl {
   }
 
   @Override
-  public void killNodes(List<Integer> nodeIds) {
+  public synchronized void killNodes(List<Integer> nodeIds) {
+    killedNodeIds.addAll(nodeIds);
     cluster.killNodes(nodeIds);
   }
 
   @Override
   public void restartNodes(List<Integer> nodeIds) {
     cluster.startNodes(nodeIds);
+    killedNodeIds.removeAll(nodeIds);
   }
 
   @Override
   public void launchNodes(List<Integer> nodeIds) {
     cluster.launchNodes(nodeIds);
+    killedNodeIds.removeAll(nodeIds);
+  }
+
+  @Override
+  public synchronized void requireRunningNodes() {
+    cluster.getNodeIds().stream()
+        .filter(nodeId -> !killedNodeIds.contains(nodeId))
+        .forEach(cluster::requireRunning);
   }
 
   @Override

@@ -136,6 +136,11 @@ public final class LocalCluster {
     return getProcess(nodeId).findHandle().isPresent();
   }
 
+  /** Throws an exception with the end of its log unless {@code nodeId} is running. */
+  public void requireRunning(int nodeId) {
+    getProcess(nodeId).requireRunning();
+  }
+
   public ClientBuilder createClientBuilder() {
     return credentials.createClientBuilder(getGrpcAddresses());
   }

@@ -1,12 +1,21 @@
 package io.raftgraph.testing.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.raftgraph.testing.process.CommandResult;
 import io.raftgraph.testing.process.TestCluster;
+import io.raftgraph.cli.cluster.LocalCluster;
+import io.raftgraph.cli.common.ClientCredentials;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -16,6 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the demo and the benchmarks at a tiny size. Asserts their checks, not their speed. */
 class BenchmarkCommandsIT {
+  private static final Duration TIMEOUT = Duration.ofMinutes(3);
   private static final String TINY_OPTIONS =
       " --profile smoke --scale 0.00001 --shards 6 --consumers 10 --threads 2 --format json";
 
@@ -40,6 +50,28 @@ class BenchmarkCommandsIT {
     assertThat(report.at("/time_breakdown/0/loop_percent/0/compute").asDouble()).isPositive();
     assertThat(report.findValues("commit")).isNotEmpty();
     assertThat(report.get("cost")).allMatch(value -> value.asDouble() > 0);
+  }
+
+  @Test
+  void nodeThatEndsByItselfFailsTheRunWithItsLog(@TempDir Path directory) throws Exception {
+    String command =
+        "bench payments --rate 50 --warm-up 0s --duration 5m --scenario steady --dir " + directory;
+    FutureTask<CommandResult> run =
+        new FutureTask<>(() -> CommandResult.run((command + TINY_OPTIONS).split(" ")));
+    Thread.ofPlatform().start(run);
+    Path clusterDirectory =
+        await().atMost(TIMEOUT).until(() -> findClusterDirectory(directory), Objects::nonNull);
+    // An index is declared only after the start of the cluster, which has its own check.
+    Path logFile = clusterDirectory.resolve("node-2/server.log");
+    await()
+        .atMost(TIMEOUT)
+        .ignoreExceptions()
+        .until(() -> Files.readString(logFile).contains("state=READY"));
+
+    LocalCluster.open(clusterDirectory, ClientCredentials.NONE).killNodes(List.of(2));
+
+    assertThat(run.get().exitCode()).isNotZero();
+    assertThat(run.get().toString()).contains("node 2 has stopped", "state=READY");
   }
 
   @Test
@@ -182,6 +214,12 @@ class BenchmarkCommandsIT {
       })
   void invalidPaymentsOptionsAreUsageErrors(String options) {
     assertThat(runCommand("bench payments " + options, 2)).isEmpty();
+  }
+
+  private static @Nullable Path findClusterDirectory(Path directory) throws IOException {
+    try (Stream<Path> children = Files.list(directory)) {
+      return children.findAny().orElse(null);
+    }
   }
 
   private static String runCommand(String commandLine, int expectedExitCode) {
