@@ -163,14 +163,14 @@ public record PaymentsReport(
             .toList(),
         result.nodeCounters(),
         listPhases(scenario, seconds).stream()
-                .map(
-                    phase ->
-                        PhaseTime.create(
-                            result.counterHistory(),
-                            phase.name(),
-                            phase.fromSecond(),
-                            Math.min(seconds, phase.toSecond())))
-                .toList(),
+            .map(
+                phase ->
+                    PhaseTime.create(
+                        result.counterHistory(),
+                        phase.name(),
+                        phase.fromSecond(),
+                        Math.min(seconds, phase.toSecond())))
+            .toList(),
         List.of(),
         new Setup(
             session.getOptions().seed(),

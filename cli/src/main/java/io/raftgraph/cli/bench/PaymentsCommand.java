@@ -75,6 +75,9 @@ final class PaymentsCommand implements Callable<Integer> {
         !findsMax || scenario.allowsSearch(),
         "--find-max needs --scenario rack-restart, steady or slow-node");
     int initialRate = Objects.requireNonNullElse(rate, profile.getProfile().initialSearchRate);
+    if (!scenario.movesReplicas()) {
+      profile.applyRatedLayout();
+    }
     SessionOptions options = profile.createSessionOptions(output);
     PaymentsBenchmark benchmark =
         new PaymentsBenchmark(options, createPlan(initialRate, options), output::printProgress);

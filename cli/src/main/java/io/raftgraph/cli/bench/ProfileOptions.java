@@ -78,7 +78,7 @@ public final class ProfileOptions {
       names = "--schema",
       paramLabel = "index|index-paid|types|none",
       description =
-          "index: property types and a traversal index. index-paid: with the paid edges in it. Default: index, or none if --server-home has no index.")
+          "index: property types and a traversal index. index-paid: with the paid edges in it. Default: index, or none if --server-home has no index. For production and relaxed payments on box: index-paid, on dedicated index nodes.")
   @Nullable String schemaName;
 
   @Option(
@@ -126,6 +126,23 @@ public final class ProfileOptions {
 
   boolean usesExternalCluster() {
     return !addresses.isEmpty();
+  }
+
+  /**
+   * Selects the layout with the highest rated load for the variants of {@code production} on {@code
+   * box}, unless an option has chosen one. See journal/rated-load.md.
+   */
+  void applyRatedLayout() {
+    if (profile == Profile.BOX
+        && ("production".equals(variant) || "relaxed".equals(variant))
+        && !usesExternalCluster()
+        && schemaName == null
+        && nodeCount == null
+        && indexNodeCount == null
+        && launcher.supportsIndex()) {
+      schemaName = "index-paid";
+      launcher.hasDedicatedIndexNodes = true;
+    }
   }
 
   /** Validates the options, and reports a usage error through {@code output}. */

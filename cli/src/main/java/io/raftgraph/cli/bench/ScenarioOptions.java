@@ -61,6 +61,11 @@ final class ScenarioOptions {
     return name == null || List.of("rack-restart", "steady", "slow-node").contains(name);
   }
 
+  /** Returns whether the scenario needs more than three nodes with replicas. */
+  boolean movesReplicas() {
+    return "add-nodes".equals(name);
+  }
+
   Duration getDefaultDuration(Profile profile) {
     return allowsSearch() ? profile.duration : SHORT_DURATION;
   }
