@@ -3,10 +3,12 @@ package io.raftgraph.index;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.WireFormat;
 import io.raftgraph.graph.schema.IndexedLabel;
 import io.raftgraph.graph.store.EdgeDirection;
 import io.raftgraph.graph.store.KeyCodec;
 import io.raftgraph.graph.store.PropertyReader;
+import io.raftgraph.graph.store.ShortRanges;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.store.Varints;
 import io.raftgraph.index.list.Columns;
@@ -15,6 +17,7 @@ import io.raftgraph.index.list.RunFilter;
 import io.raftgraph.index.list.SelectedEdges;
 import io.raftgraph.index.record.StoredProperties;
 import io.raftgraph.index.record.VertexRecords;
+import io.raftgraph.protocol.v1.Property;
 import io.raftgraph.protocol.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
@@ -215,6 +218,25 @@ public final class IndexedEdgeCursor extends IndexedElement {
       offset = Varints.skip(tail.array(), offset);
     }
     return entries.wrap(tail.array(), offset, tail.end() - offset);
+  }
+
+  /** Its first bytes are the stored key. */
+  @Override
+  byte[] getEntryArray() {
+    return list.getTail().array();
+  }
+
+  @Override
+  int writeColumnField(int propertyIndex, byte[] array, int offset) {
+    int kind = StoredProperties.getColumnKind(getStoredLabel().getPropertyType(propertyIndex));
+    long value = list.getValue(Columns.FIRST_PROPERTY + propertyIndex);
+    if (kind == Property.DOUBLE_VALUE_FIELD_NUMBER) {
+      array[offset] = (byte) (kind << 3 | WireFormat.WIRETYPE_FIXED64);
+      ShortRanges.setLong(array, offset + 1, value);
+      return offset + 1 + Long.BYTES;
+    }
+    array[offset] = (byte) (kind << 3);
+    return WireWriter.setVarint(array, offset + 1, value);
   }
 
   @Override

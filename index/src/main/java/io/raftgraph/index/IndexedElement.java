@@ -5,11 +5,11 @@ import static java.util.Objects.requireNonNull;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.raftgraph.graph.schema.IndexedLabel;
 import io.raftgraph.graph.store.PropertyReader;
-import io.raftgraph.graph.store.ShortRanges;
 import io.raftgraph.graph.store.SizedPropertySource;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.store.Varints;
 import io.raftgraph.index.record.StoredProperties;
+import io.raftgraph.index.result.CompactWriter;
 import io.raftgraph.protocol.v1.PropertyMap;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.function.Predicate;
@@ -22,11 +22,13 @@ import org.jspecify.annotations.Nullable;
 public abstract sealed class IndexedElement implements SizedPropertySource
     permits IndexedVertexCursor, IndexedEdgeCursor {
   private final PropertyReader value = new PropertyReader();
-  private final PropertyReader columnValue = new PropertyReader();
-  private final WireWriter columnField = new WireWriter();
+  private final SelectedProperties selected = new SelectedProperties();
   private final Slice message = new Slice();
   private final Slice properties = new Slice();
-  private final WireWriter propertiesBuffer = new WireWriter(0);
+  private final CompactWriter propertiesBuffer = new CompactWriter(new WireWriter(0));
+
+  /** Where the value field of the next selected column goes, after the entries in their array. */
+  private int spareOffset;
 
   /** Returns the label of the element, or null if it has no properties in the index. */
   abstract @Nullable IndexedLabel getStoredLabel();
@@ -40,6 +42,12 @@ public abstract sealed class IndexedElement implements SizedPropertySource
   /** Loads the value of a listed property into {@code result}, if its column has one. */
   @CanIgnoreReturnValue
   abstract boolean readColumn(int propertyIndex, PropertyReader result);
+
+  /** Writes the value field of a filled column at {@code offset}, and returns its end. */
+  abstract int writeColumnField(int propertyIndex, byte[] array, int offset);
+
+  /** Returns the array of the last {@link #readEntries}. */
+  abstract byte[] getEntryArray();
 
   @Override
   public final boolean findProperty(Slice name, PropertyReader result) {
@@ -58,59 +66,60 @@ public abstract sealed class IndexedElement implements SizedPropertySource
     return readColumn(propertyIndex, result) || findListedEntry(propertyIndex, result);
   }
 
-  /** Appends the properties that {@code nameFilter} accepts, or all, as a {@code PropertyMap}. */
-  public final void writeProperties(@Nullable Predicate<Slice> nameFilter, WireWriter output) {
-    IndexedLabel label = getStoredLabel();
-    if (label != null) {
-      writeProperties(
-          label.selectProperties(nameFilter),
-          nameFilter,
-          PropertyMap.PROPERTIES_FIELD_NUMBER,
-          output);
-    }
-  }
-
   /**
-   * Appends each selected property of an existing element as field {@code fieldNumber}, in the
-   * order of their names.
+   * Chooses the properties of an existing element for {@link #writeSelected}.
    *
    * @param listedMask the result of {@link IndexedLabel#selectProperties} for {@code nameFilter}
    */
-  public final void writeProperties(
-      int listedMask, @Nullable Predicate<Slice> nameFilter, int fieldNumber, WireWriter output) {
+  public final void selectProperties(int listedMask, @Nullable Predicate<Slice> nameFilter) {
     IndexedLabel label = requireNonNull(getStoredLabel());
     Slice entries = readEntries();
     byte[] array = entries.array();
+    int entriesEnd = entries.end();
     int columnMask = listedMask & getFilledColumnMask();
-    for (int offset = entries.offset(), end; offset < entries.end(); offset = end) {
+    selected.clear();
+    spareOffset = entriesEnd;
+    for (int offset = entries.offset(), end; offset < entriesEnd; offset = end) {
       end = skipEntry(array, offset);
       int marker = Byte.toUnsignedInt(array[offset]);
       if (marker == StoredProperties.UNLISTED_MARKER) {
-        Slice name = value.moveToMessage(Varints.wrapDelimited(array, offset + 1, message)).name();
-        while (columnMask != 0
-            && label.getPropertyName(Integer.numberOfTrailingZeros(columnMask)).compareTo(name)
-                < 0) {
-          columnMask = writeFirstColumn(label, columnMask, fieldNumber, output);
-        }
-        if (nameFilter == null || nameFilter.test(name)) {
-          message.writeField(output, fieldNumber);
-        }
+        columnMask = selectUnlisted(label, array, offset, columnMask, nameFilter);
       } else if ((listedMask & (1 << marker)) != 0) {
         while (Integer.numberOfTrailingZeros(columnMask) < marker) {
-          columnMask = writeFirstColumn(label, columnMask, fieldNumber, output);
+          columnMask = selectFirstColumn(label, array, columnMask);
         }
-        writeListed(label.getNameField(marker), array, offset + 1, end, fieldNumber, output);
+        selected.addProperty(label, marker, offset + 1, end);
       }
     }
     while (columnMask != 0) {
-      columnMask = writeFirstColumn(label, columnMask, fieldNumber, output);
+      columnMask = selectFirstColumn(label, array, columnMask);
     }
+  }
+
+  /** Returns the number of plain bytes that {@link #writeSelected} appends. */
+  public final int getSelectedBytes() {
+    return selected.getByteCount();
+  }
+
+  /**
+   * Appends each selected property as field {@code fieldNumber} (1-15), in the order of their
+   * names. The cursor must not have moved since {@link #selectProperties}.
+   */
+  public final void writeSelected(int fieldNumber, CompactWriter output) {
+    IndexedLabel label = requireNonNull(getStoredLabel());
+    int labelCode = 2 * label.getOrdinal() + (this instanceof IndexedEdgeCursor ? 1 : 0);
+    selected.writeFields(label, labelCode, getEntryArray(), fieldNumber, output);
   }
 
   @Override
   public final Slice properties() {
-    writeProperties(null, propertiesBuffer.clear());
-    return properties.wrap(propertiesBuffer);
+    IndexedLabel label = getStoredLabel();
+    propertiesBuffer.clear();
+    if (label != null) {
+      selectProperties(label.selectProperties(null), null);
+      writeSelected(PropertyMap.PROPERTIES_FIELD_NUMBER, propertiesBuffer);
+    }
+    return properties.wrap(propertiesBuffer.getLiterals());
   }
 
   private boolean findListedEntry(int propertyIndex, PropertyReader result) {
@@ -146,23 +155,33 @@ public abstract sealed class IndexedElement implements SizedPropertySource
         : PropertyReader.skipValueField(array, offset + 1);
   }
 
-  /** Writes the first property of {@code columnMask}, and returns the others. */
-  private int writeFirstColumn(
-      IndexedLabel label, int columnMask, int fieldNumber, WireWriter output) {
-    int index = Integer.numberOfTrailingZeros(columnMask);
-    readColumn(index, columnValue);
-    StoredProperties.writeValue(columnValue, columnField.clear());
-    writeListed(
-        label.getNameField(index), columnField.array(), 0, columnField.size(), fieldNumber, output);
-    return columnMask & (columnMask - 1);
+  /** Selects an entry after the columns that precede its name, and returns the other columns. */
+  private int selectUnlisted(
+      IndexedLabel label,
+      byte[] array,
+      int offset,
+      int columnMask,
+      @Nullable Predicate<Slice> nameFilter) {
+    Slice name = value.moveToMessage(Varints.wrapDelimited(array, offset + 1, message)).name();
+    int remainingMask = columnMask;
+    while (remainingMask != 0
+        && label.getPropertyName(Integer.numberOfTrailingZeros(remainingMask)).compareTo(name)
+            < 0) {
+      remainingMask = selectFirstColumn(label, array, remainingMask);
+    }
+    if (nameFilter == null || nameFilter.test(name)) {
+      selected.addProperty(
+          label, StoredProperties.UNLISTED_MARKER, message.offset(), message.end());
+    }
+    return remainingMask;
   }
 
-  /** The range from {@code start} to {@code end} is the value field of a {@code Property}. */
-  private static void writeListed(
-      Slice nameField, byte[] array, int start, int end, int fieldNumber, WireWriter output) {
-    int offset = Varints.reserveField(output, fieldNumber, nameField.length() + end - start);
-    byte[] target = output.array();
-    offset = ShortRanges.appendRange(nameField.array(), 0, nameField.length(), target, offset);
-    ShortRanges.appendRange(array, start, end - start, target, offset);
+  /** Selects the first property of {@code columnMask}, and returns the others. */
+  private int selectFirstColumn(IndexedLabel label, byte[] array, int columnMask) {
+    int index = Integer.numberOfTrailingZeros(columnMask);
+    int start = spareOffset;
+    spareOffset = writeColumnField(index, array, start);
+    selected.addProperty(label, index, start, spareOffset);
+    return columnMask & (columnMask - 1);
   }
 }

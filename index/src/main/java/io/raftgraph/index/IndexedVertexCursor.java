@@ -99,6 +99,16 @@ public final class IndexedVertexCursor extends IndexedElement {
   }
 
   @Override
+  byte[] getEntryArray() {
+    return row.array();
+  }
+
+  @Override
+  int writeColumnField(int propertyIndex, byte[] array, int offset) {
+    throw new IllegalStateException("a row has no columns");
+  }
+
+  @Override
   int getFilledColumnMask() {
     return 0;
   }

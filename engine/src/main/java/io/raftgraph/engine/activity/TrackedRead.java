@@ -3,6 +3,7 @@ package io.raftgraph.engine.activity;
 import io.raftgraph.engine.runtime.RequestContext;
 import io.raftgraph.engine.runtime.RequestStage;
 import io.raftgraph.graph.store.Slice;
+import io.raftgraph.protocol.compact.CompactMessage;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import java.util.List;
@@ -59,6 +60,14 @@ final class TrackedRead implements RequestContext {
     if (!isCancelledByOperator) {
       markEnded(null, length);
       client.respond(encodedResponse, offset, length);
+    }
+  }
+
+  @Override
+  public void respondCompact(CompactMessage response) {
+    if (!isCancelledByOperator) {
+      markEnded(null, response.decodedLength());
+      client.respondCompact(response);
     }
   }
 

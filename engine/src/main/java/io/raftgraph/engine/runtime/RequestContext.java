@@ -3,6 +3,7 @@ package io.raftgraph.engine.runtime;
 import com.google.protobuf.MessageLite;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.Errors;
+import io.raftgraph.protocol.compact.CompactMessage;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import java.util.List;
@@ -51,6 +52,11 @@ public interface RequestContext {
   default void respond(MessageLite response) {
     byte[] encoded = response.toByteArray();
     respond(encoded, 0, encoded.length);
+  }
+
+  /** Completes the request with a response that is valid only during this call. */
+  default void respondCompact(CompactMessage response) {
+    respond(response.decode(), 0, response.decodedLength());
   }
 
   void fail(ErrorDetail error);

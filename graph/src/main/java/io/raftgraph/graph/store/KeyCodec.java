@@ -38,6 +38,12 @@ public final class KeyCodec {
   private static final int MAX_PREFIX_LENGTH = 15;
   private static final long LOW_BITS = 0x0101010101010101L;
 
+  /** The header of a lower-case UUID without a prefix. Each byte has its earlier digit on top. */
+  public static final int UUID_HEADER = LOWER_CASE_UUID;
+
+  /** The header of 16 hexadecimal digits. The earlier digits are in the lower bits. */
+  public static final int HEXADECIMAL_WORD_HEADER = (HEXADECIMAL << LENGTH_BITS) + 16 - 1;
+
   /** By header: the size of the stored form. */
   private static final byte[] STORED_SIZES = new byte[1 << Byte.SIZE];
 
@@ -102,12 +108,11 @@ public final class KeyCodec {
   }
 
   /**
-   * Appends the key that is stored at {@code offset} as the protobuf field {@code fieldNumber}. The
-   * array must have {@link ShortRanges#MAX_BYTES} after the key.
+   * Appends the text of the key that is stored at {@code offset}. The array must have {@link
+   * ShortRanges#MAX_BYTES} after the key.
    */
-  public static void writeKeyField(byte[] array, int offset, int fieldNumber, WireWriter output) {
-    int target = Varints.reserveField(output, fieldNumber, getLength(array, offset));
-    output.reserve(ShortRanges.MAX_BYTES);
+  public static void writeKey(byte[] array, int offset, WireWriter output) {
+    int target = output.reserve(getLength(array, offset) + ShortRanges.MAX_BYTES);
     output.truncate(decodeKey(array, offset, output.array(), target));
   }
 
@@ -120,7 +125,7 @@ public final class KeyCodec {
   }
 
   /** Returns the decoded size of the key that is stored at {@code offset}. */
-  static int getLength(byte[] array, int offset) {
+  public static int getLength(byte[] array, int offset) {
     int header = array[offset] & 0xFF;
     return header == DELIMITED_HEADER ? Varints.readInt(array, offset + 1) : KEY_LENGTHS[header];
   }

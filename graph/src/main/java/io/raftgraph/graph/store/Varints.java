@@ -3,6 +3,7 @@ package io.raftgraph.graph.store;
 import com.google.protobuf.WireFormat;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.Objects;
+import org.agrona.UnsafeApi;
 
 /** Stateless varint access by offset, for comparators that several threads share. */
 public final class Varints {
@@ -52,6 +53,25 @@ public final class Varints {
         output.array(), offset, Long.expand(value, ~CONTINUATION_BITS) | continuationBits);
     output.truncate(offset + length);
     return output;
+  }
+
+  /** Appends the protobuf varint field {@code fieldNumber} (1-15). */
+  public static void writeLongField(WireWriter output, int fieldNumber, long value) {
+    writeTaggedLong(output, fieldNumber << 3, value);
+  }
+
+  /** Appends the byte {@code tag} and a varint, mostly with one store. */
+  public static void writeTaggedLong(WireWriter output, int tag, long value) {
+    int length = (Long.SIZE + 6 - Long.numberOfLeadingZeros(value | 1)) / 7;
+    if (length >= Long.BYTES) {
+      output.writeByte(tag).writeVarint(value);
+      return;
+    }
+    int offset = output.reserve(Long.BYTES);
+    long continuationBits = CONTINUATION_BITS & ~(-1L << (Byte.SIZE * (length - 1)));
+    long varint = Long.expand(value, ~CONTINUATION_BITS) | continuationBits;
+    UnsafeApi.putLong(output.array(), ShortRanges.ARRAY_BASE + offset, varint << Byte.SIZE | tag);
+    output.truncate(offset + 1 + length);
   }
 
   private static long readBytewise(byte[] array, int offset) {

@@ -1,11 +1,12 @@
 package io.raftgraph.index.dictionary;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.CodedOutputStream;
 import io.raftgraph.graph.store.KeyCodec;
-import io.raftgraph.graph.store.ShortRanges;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.store.Varints;
-import io.raftgraph.graph.store.VertexIds;
 import io.raftgraph.index.memory.NativeBytes;
+import io.raftgraph.index.result.CompactWriter;
 import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.Arrays;
@@ -20,13 +21,15 @@ import org.agrona.UnsafeApi;
  * </pre>
  */
 public final class DictionaryCursor {
+  public static final int NO_HEADER_CODE = -1;
+
   /** {@link KeyCodec} reads whole words after the end of a key. */
   private static final int READ_PADDING_BYTES = 2 * Long.BYTES;
 
   private static final int PREFETCHED_KEY_COUNT = 64;
 
   private final VertexDictionary dictionary;
-  private final WireWriter storedId = new WireWriter();
+  private final WireWriter storedId = new WireWriter(KeySlots.SLOT_BYTES + READ_PADDING_BYTES);
   private final WireWriter keyBuffer = new WireWriter();
   private final WireWriter idBuffer = new WireWriter();
 
@@ -37,6 +40,14 @@ public final class DictionaryCursor {
   private final Slice label = new Slice();
   private final Slice key = new Slice();
   private final Slice id = new Slice();
+
+  /** By symbol: the size of the label's field, or 0 if this cursor has not seen it. */
+  private final int[] labelFieldSizes = new int[LabelTable.INLINE_SYMBOL];
+
+  // Of the current id.
+  private int keyLength;
+  private int headerLength;
+  private int headerCode;
 
   /** Keeps the compiler from removing the loads of a prefetch. */
   @SuppressWarnings("UnusedVariable")
@@ -88,16 +99,50 @@ public final class DictionaryCursor {
 
   /** Appends the encoded {@code VertexId}. */
   public void writeEncodedId(int vertex, WireWriter output) {
+    moveTo(vertex);
+    writeHeader(output);
+    KeyCodec.writeKey(storedId.array(), getKeyOffset(), output);
+  }
+
+  /**
+   * Makes {@code vertex} the current id until another method takes a vertex, and returns the size
+   * of its encoded {@code VertexId}. That is a header, followed by the text of the key.
+   */
+  @CanIgnoreReturnValue
+  public int moveTo(int vertex) {
     readStoredId(vertex);
-    if (getSymbol() == LabelTable.INLINE_SYMBOL) {
-      VertexIds.write(decodeLabel(), decodeKey(), output);
-      return;
-    }
-    Slice field = dictionary.labels.getEntry(getSymbol()).field();
-    int offset = output.reserve(field.length() + READ_PADDING_BYTES);
-    output.truncate(
-        ShortRanges.appendRange(field.array(), 0, field.length(), output.array(), offset));
-    KeyCodec.writeKeyField(storedId.array(), 1, VertexId.KEY_FIELD_NUMBER, output);
+    int symbol = getSymbol();
+    int labelFieldSize = symbol == LabelTable.INLINE_SYMBOL ? 0 : labelFieldSizes[symbol];
+    keyLength = KeyCodec.getLength(storedId.array(), getKeyOffset());
+    headerCode =
+        symbol == LabelTable.INLINE_SYMBOL ? NO_HEADER_CODE : keyLength << Byte.SIZE | symbol;
+    headerLength =
+        (labelFieldSize != 0 ? labelFieldSize : computeLabelFieldSize(symbol))
+            + 1
+            + CodedOutputStream.computeUInt32SizeNoTag(keyLength);
+    return headerLength + keyLength;
+  }
+
+  public int getKeyLength() {
+    return keyLength;
+  }
+
+  public int getHeaderLength() {
+    return headerLength;
+  }
+
+  /** Returns a number that determines the current header, or {@link #NO_HEADER_CODE}. */
+  public int getHeaderCode() {
+    return headerCode;
+  }
+
+  public void writeHeader(WireWriter output) {
+    decodeLabel().writeField(output, VertexId.LABEL_FIELD_NUMBER);
+    Varints.writeTaggedLong(output, Varints.getDelimitedTag(VertexId.KEY_FIELD_NUMBER), keyLength);
+  }
+
+  public void writeKey(CompactWriter output) {
+    output.writeKey(storedId.array(), getKeyOffset());
   }
 
   public Slice getEncodedId(int vertex) {
@@ -133,9 +178,22 @@ public final class DictionaryCursor {
     return KeySlots.getAddress(pages, index);
   }
 
+  /** Leaves the size of {@link #storedId} undefined. */
   private void readStoredId(int vertex) {
-    KeySlots.readStoredId(getSlotAddress(vertex), storedId);
-    storedId.reserve(READ_PADDING_BYTES);
+    long slot = getSlotAddress(vertex);
+    if (!KeySlots.tryCopyInlineId(slot, storedId.array())) {
+      KeySlots.readStoredId(slot, storedId);
+      storedId.reserve(READ_PADDING_BYTES);
+    }
+  }
+
+  private int computeLabelFieldSize(int symbol) {
+    int length = decodeLabel().length();
+    int size = 1 + CodedOutputStream.computeUInt32SizeNoTag(length) + length;
+    if (symbol != LabelTable.INLINE_SYMBOL) {
+      labelFieldSizes[symbol] = size;
+    }
+    return size;
   }
 
   private int getSymbol() {

@@ -1,5 +1,6 @@
 package io.raftgraph.index.dictionary;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.raftgraph.graph.store.ShortRanges;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.index.memory.MemoryAccount;
@@ -93,14 +94,21 @@ final class KeySlots {
     if (hasOverflow(slot)) {
       NativeBytes.appendRange(
           getOverflowAddress(slot), UnsafeApi.getInt(slot + LENGTH_OFFSET), output);
-      return;
+    } else {
+      output.reserve(SLOT_BYTES);
+      tryCopyInlineId(slot, output.array());
+      output.truncate(INLINE_BYTES);
     }
-    output.reserve(SLOT_BYTES);
-    byte[] target = output.array();
-    for (int offset = 0; offset < SLOT_BYTES; offset += Long.BYTES) {
-      ShortRanges.setLong(target, offset, UnsafeApi.getLong(slot + offset));
-    }
-    output.truncate(INLINE_BYTES);
+  }
+
+  /** Copies {@code slot} to the start of {@code target}, and returns whether it holds the id. */
+  @CanIgnoreReturnValue
+  static boolean tryCopyInlineId(long slot, byte[] target) {
+    long firstWord = UnsafeApi.getLong(slot);
+    ShortRanges.setLong(target, 2 * Long.BYTES, UnsafeApi.getLong(slot + 2 * Long.BYTES));
+    ShortRanges.setLong(target, Long.BYTES, UnsafeApi.getLong(slot + Long.BYTES));
+    ShortRanges.setLong(target, 0, firstWord);
+    return (byte) firstWord != OVERFLOW_MARKER;
   }
 
   /** Returns the index of a new slot with the count 1. */

@@ -2,8 +2,6 @@ package io.raftgraph.index.dictionary;
 
 import io.raftgraph.graph.store.ShortRanges;
 import io.raftgraph.graph.store.Slice;
-import io.raftgraph.graph.store.VertexIds;
-import io.raftgraph.protocol.wire.WireWriter;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -12,8 +10,7 @@ final class LabelTable {
   /** The symbol of all other labels, which are stored with each key. */
   static final int INLINE_SYMBOL = 0xFE;
 
-  /** {@code field} is the label as a field of a {@code VertexId}, in an array with spare words. */
-  record Entry(int symbol, Slice label, Slice field) {}
+  record Entry(int symbol, Slice label) {}
 
   private static final int BUCKET_COUNT = 512;
 
@@ -36,10 +33,8 @@ final class LabelTable {
     int symbol = findSymbol(label);
     if (symbol == INLINE_SYMBOL && entriesBySymbol.length < INLINE_SYMBOL) {
       symbol = entriesBySymbol.length;
-      WireWriter field = new WireWriter(label.length() + Long.SIZE);
-      VertexIds.write(label, new Slice(), field);
       Entry[] entries = Arrays.copyOf(entriesBySymbol, symbol + 1);
-      entries[symbol] = new Entry(symbol, label.copy(), new Slice().wrap(field));
+      entries[symbol] = new Entry(symbol, label.copy());
       entriesBySymbol = entries;
       @Nullable Entry[] table = buckets.clone();
       table[findBucket(table, label)] = entries[symbol];

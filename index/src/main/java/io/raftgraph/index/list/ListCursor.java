@@ -16,6 +16,9 @@ public final class ListCursor extends LeafReader {
   /** {@link KeyCodec} reads whole words after the end of a key. */
   private static final int READ_PADDING_BYTES = 2 * Long.BYTES;
 
+  /** The array of a tail has this much after it, in which the caller may encode the columns. */
+  private static final int SPARE_BYTES_PER_COLUMN = 2 * Long.BYTES;
+
   private final WireWriter tailBuffer = new WireWriter(0);
   private final WireWriter keyBuffer = new WireWriter(0);
   private final Slice tail = new Slice();
@@ -163,7 +166,7 @@ public final class ListCursor extends LeafReader {
     if (tailRank != leafStart + getRowIndex()) {
       int length = getTailLength();
       appendTail(tailBuffer.clear());
-      tailBuffer.reserve(READ_PADDING_BYTES);
+      tailBuffer.reserve(READ_PADDING_BYTES + columnCount * SPARE_BYTES_PER_COLUMN);
       tail.wrap(tailBuffer.array(), 0, length);
       tailRank = leafStart + getRowIndex();
     }

@@ -25,7 +25,7 @@ public final class NativeBytes {
     output.truncate(start + length);
     byte[] target = output.array();
     long offset = BYTE_ARRAY_BASE + start;
-    if (length > READABLE_BYTES) {
+    if (length > 2 * CACHE_LINE_BYTES) {
       UnsafeApi.copyMemory(null, address, target, offset, length);
       return;
     }

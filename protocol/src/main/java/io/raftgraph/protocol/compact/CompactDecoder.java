@@ -18,7 +18,7 @@ import io.raftgraph.protocol.wire.WireReader;
 /** Reads the {@link CompactFormat}. Not thread-safe. */
 public final class CompactDecoder {
   /** Short copies are rounded up to this size, which avoids a call and its branches. */
-  private static final int SHORT_COPY_BYTES = 2 * Long.BYTES;
+  static final int SHORT_COPY_BYTES = 2 * Long.BYTES;
 
   private byte[] output = new byte[0];
 
@@ -41,7 +41,13 @@ public final class CompactDecoder {
     if (output.length < decodedLength + SHORT_COPY_BYTES) {
       output = new byte[2 * decodedLength + SHORT_COPY_BYTES];
     }
-    byte[] target = output;
+    decodeSequences(reader, output, decodedLength);
+    return decodedLength;
+  }
+
+  /** {@code target} must have {@link #SHORT_COPY_BYTES} after {@code decodedLength}. */
+  static void decodeSequences(WireReader reader, byte[] target, int decodedLength) {
+    byte[] input = reader.array();
     int size = 0;
     int matchLength = 0;
     int distance = 0;
@@ -75,7 +81,6 @@ public final class CompactDecoder {
       throw new MalformedDataException(
           "a compact result has " + size + " bytes, and declares " + decodedLength);
     }
-    return size;
   }
 
   /** May overwrite up to {@link #SHORT_COPY_BYTES} from {@code to} on. */

@@ -48,13 +48,8 @@ public final class CompactEncoder {
   private long firstPackedWord;
   private long secondPackedWord;
 
-  /** Returns the array whose first bytes are the last encoding. */
-  public byte[] getOutput() {
-    return output;
-  }
-
-  /** Encodes at most {@link #MAX_INPUT_BYTES}, and returns the size of the encoding. */
-  public int encode(byte[] input, int offset, int length) {
+  /** Encodes at most {@link #MAX_INPUT_BYTES}. The result is valid until the next call. */
+  public CompactMessage encode(byte[] input, int offset, int length) {
     if (length > MAX_INPUT_BYTES) {
       throw new IllegalArgumentException("length " + length + " exceeds " + MAX_INPUT_BYTES);
     }
@@ -62,7 +57,7 @@ public final class CompactEncoder {
     if (output.length < 3 * length + 64) {
       output = new byte[3 * length + 64];
     }
-    outputSize = WireWriter.setVarint(output, 0, length);
+    outputSize = 0;
     previousMatch = 0;
     Arrays.fill(positions, (char) 0);
     literalStart = offset;
@@ -79,7 +74,7 @@ public final class CompactEncoder {
       position = encodeFields(input, position, matchEnd, distance, searchEnd);
     }
     writeSequence(input, offset + length, offset + length, 0, KIND_NONE);
-    return outputSize;
+    return new CompactMessage(output, outputSize, length);
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.raftgraph.protocol.compact;
 
+import io.raftgraph.protocol.wire.WireWriter;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -18,19 +19,20 @@ import java.nio.ByteOrder;
  * earlier, then its identifier. With {@code repeatsMatch}, length and distance are those of the
  * previous sequence. The length may be 0, and the distance is never below it.
  */
-final class CompactFormat {
-  static final int LITERAL_COUNT_MASK = 31;
-  static final int REPEATS_MATCH = 1 << 5;
-  static final int KIND_SHIFT = 6;
-  static final int MAX_MATCH_LENGTH = 255;
+public final class CompactFormat {
+  public static final int LITERAL_COUNT_MASK = 31;
+  public static final int REPEATS_MATCH = 1 << 5;
+  public static final int KIND_SHIFT = 6;
+  public static final int MAX_MATCH_LENGTH = 255;
+  public static final int MAX_DISTANCE = 65_535;
 
   static final int KIND_NONE = 0;
 
   /** A lowercase UUID in its usual text form, packed into 16 bytes. */
-  static final int KIND_UUID = 1;
+  public static final int KIND_UUID = 1;
 
   /** 16 lowercase hexadecimal digits, packed into 8 bytes. */
-  static final int KIND_HEX = 2;
+  public static final int KIND_HEX = 2;
 
   static final int UUID_LENGTH = 36;
   static final int HEX_LENGTH = 16;
@@ -45,8 +47,17 @@ final class CompactFormat {
   private CompactFormat() {}
 
   /** Returns the decoded length of an identifier of {@code kind}. */
-  static int getTextLength(int kind) {
+  public static int getTextLength(int kind) {
     return kind == KIND_UUID ? UUID_LENGTH : kind == KIND_HEX ? HEX_LENGTH : 0;
+  }
+
+  /** Appends a sequence of only literals, after which the sequences of any message may follow. */
+  public static void writeLiterals(byte[] literals, int offset, int length, WireWriter output) {
+    output.writeByte(Math.min(length, LITERAL_COUNT_MASK));
+    if (length >= LITERAL_COUNT_MASK) {
+      output.writeVarint(length - LITERAL_COUNT_MASK);
+    }
+    output.writeRaw(literals, offset, length).writeByte(0).writeByte(0).writeByte(0);
   }
 
   /** Returns the value of each byte as a digit. Invalid digits get arbitrary values below 16. */

@@ -15,6 +15,7 @@ import io.raftgraph.protocol.v1.TraverseResponse;
 import io.raftgraph.protocol.v1.Vertex;
 import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.protocol.wire.MalformedDataException;
+import io.raftgraph.protocol.wire.WireWriter;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Locale;
@@ -78,7 +79,7 @@ class CompactEncodingTest {
     for (int i = 0; i < 100; i++) {
       byte[] input = createResponse(random, () -> createUuid(random));
       plainBytes += input.length;
-      compactBytes += encoder.encode(input, 0, input.length);
+      compactBytes += encoder.encode(input, 0, input.length).getEncodingSize();
     }
     assertThat(compactBytes).isLessThan(plainBytes / 2);
   }
@@ -87,10 +88,11 @@ class CompactEncodingTest {
   void truncatedEncodingIsRefused() {
     Random random = new Random(4);
     byte[] input = createResponse(random, () -> createUuid(random));
-    int encodedLength = encoder.encode(input, 0, input.length);
-    for (int length = 0; length < encodedLength; length++) {
+    WireWriter encoding = new WireWriter();
+    encoder.encode(input, 0, input.length).writeEncoding(encoding);
+    for (int length = 0; length < encoding.size(); length++) {
       int truncatedLength = length;
-      assertThatThrownBy(() -> decoder.decode(encoder.getOutput(), 0, truncatedLength))
+      assertThatThrownBy(() -> decoder.decode(encoding.array(), 0, truncatedLength))
           .isInstanceOf(MalformedDataException.class);
     }
   }
@@ -124,9 +126,11 @@ class CompactEncodingTest {
     System.arraycopy(input, 0, padded, offset, input.length);
     // A new encoder has the smallest buffer.
     CompactEncoder selected = seed % 2 == 0 ? encoder : new CompactEncoder();
-    int encodedLength = selected.encode(padded, offset, input.length);
+    WireWriter output = new WireWriter();
+    selected.encode(padded, offset, input.length).writeEncoding(output);
+    int encodedLength = output.size();
     byte[] encoding = new byte[offset + encodedLength];
-    System.arraycopy(selected.getOutput(), 0, encoding, offset, encodedLength);
+    System.arraycopy(output.array(), 0, encoding, offset, encodedLength);
     int length = decoder.decode(encoding, offset, encodedLength);
     assertThat(Arrays.mismatch(decoder.getOutput(), 0, length, input, 0, input.length))
         .as("first difference with seed %d", seed)

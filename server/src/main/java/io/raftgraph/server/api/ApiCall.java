@@ -6,6 +6,7 @@ import io.raftgraph.engine.runtime.Endpoints;
 import io.raftgraph.engine.runtime.RequestContext;
 import io.raftgraph.engine.runtime.RequestStage;
 import io.raftgraph.protocol.Errors;
+import io.raftgraph.protocol.compact.CompactMessage;
 import io.raftgraph.protocol.v1.AccessRole;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
@@ -49,6 +50,16 @@ public abstract class ApiCall extends ScheduledRequest
 
   /** Delivers an encoded response. The array is reused after the call. */
   protected abstract void sendResponse(byte[] encodedResponse, int offset, int length);
+
+  /** Returns whether {@link #sendCompact} saves the decoding. */
+  protected boolean acceptsCompactResponse() {
+    return false;
+  }
+
+  /** Like {@link #sendResponse}. */
+  protected void sendCompact(CompactMessage response) {
+    sendResponse(response.decode(), 0, response.decodedLength());
+  }
 
   protected abstract void sendError(ErrorDetail error);
 
@@ -115,7 +126,23 @@ public abstract class ApiCall extends ScheduledRequest
     }
   }
 
+  @Override
+  public final void respondCompact(CompactMessage response) {
+    if (!selection.isAll() && method.hasResponseFields()) {
+      respond(response.decode(), 0, response.decodedLength());
+    } else if (tryComplete(response.decodedLength())) {
+      sendCompact(response);
+    }
+  }
+
   private void deliverResponse(byte[] encodedResponse, int offset, int length) {
+    if (tryComplete(length)) {
+      sendResponse(encodedResponse, offset, length);
+    }
+  }
+
+  /** Completes this call, and returns whether a response of {@code length} bytes must be sent. */
+  private boolean tryComplete(int length) {
     // Only a read has no effect, so only a read can be refused after it has run.
     ErrorDetail refusal = null;
     if (method.role() == AccessRole.ROLE_READ) {
@@ -127,9 +154,9 @@ public abstract class ApiCall extends ScheduledRequest
     }
     if (refusal != null) {
       fail(refusal);
-    } else if (complete(null)) {
-      sendResponse(encodedResponse, offset, length);
+      return false;
     }
+    return complete(null);
   }
 
   @Override

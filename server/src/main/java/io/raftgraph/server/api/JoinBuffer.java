@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 final class JoinBuffer {
   private static final int CAPACITY_BYTES = 64 << 10;
 
+  /** For a few bytes, which are copied before any other call completes. */
+  final WireWriter literals = new WireWriter();
+
   private @Nullable WireWriter idleWriter = new WireWriter(CAPACITY_BYTES);
 
   WireWriter acquireWriter(int byteCount) {

@@ -7,6 +7,8 @@ import com.google.protobuf.WireFormat;
 import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.Limits;
 import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.compact.CompactFormat;
+import io.raftgraph.protocol.compact.CompactMessage;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.MultiReadRequest;
 import io.raftgraph.protocol.v1.MultiReadResponse;
@@ -38,6 +40,7 @@ final class MultiRead {
   private int completedCount;
   private int responseBytes;
   private long reservedBytes;
+  private boolean hasCompactResult;
 
   private MultiRead(RequestDispatcher dispatcher, ApiCall call) {
     this.dispatcher = dispatcher;
@@ -98,28 +101,66 @@ final class MultiRead {
       return;
     }
     call.getSendBudget().release(reservedBytes);
+    for (Read read : reads) {
+      if (!read.selection.isAll()) {
+        call.selection =
+            FieldSelection.combineReads(reads.stream().map(other -> other.selection).toList());
+        break;
+      }
+    }
     WireWriter response =
         dispatcher.joinBuffer.acquireWriter(
             responseBytes + (reads.size() + 1) * MAX_RESULT_HEADER_BYTES);
-    for (Read read : reads) {
-      byte[] result = requireNonNull(read.result);
-      response
-          .writeDelimitedTag(MultiReadResponse.RESULTS_FIELD_NUMBER)
-          .writeVarint(CodedOutputStream.computeByteArraySize(read.resultFieldNumber, result))
-          .writeDelimitedTag(read.resultFieldNumber)
-          .writeBytes(result);
+    if (hasCompactResult) {
+      call.respondCompact(joinCompactResults(response));
+    } else {
+      for (Read read : reads) {
+        byte[] result = requireNonNull(read.result);
+        writeResultHeader(read.resultFieldNumber, result.length, response);
+        response.writeRaw(result);
+      }
+      call.respond(response.array(), 0, response.size());
     }
-    call.selection =
-        FieldSelection.combineReads(reads.stream().map(read -> read.selection).toList());
-    call.respond(response.array(), 0, response.size());
     dispatcher.joinBuffer.releaseWriter(response);
+  }
+
+  private CompactMessage joinCompactResults(WireWriter response) {
+    WireWriter literals = dispatcher.joinBuffer.literals;
+    int decodedLength = 0;
+    for (Read read : reads) {
+      byte[] plain = read.result;
+      CompactMessage compact =
+          plain == null ? read.compactResult : dispatcher.compactResponse(plain, 0, plain.length);
+      int length = plain == null ? requireNonNull(compact).decodedLength() : plain.length;
+      writeResultHeader(read.resultFieldNumber, length, literals.clear());
+      CompactFormat.writeLiterals(literals.array(), 0, literals.size(), response);
+      decodedLength += literals.size() + length;
+      if (compact != null) {
+        response.writeRaw(compact.sequences(), 0, compact.length());
+      } else {
+        CompactFormat.writeLiterals(requireNonNull(plain), 0, length, response);
+      }
+    }
+    return new CompactMessage(response.array(), response.size(), decodedLength);
+  }
+
+  /** Appends a {@code results} field up to the {@code length} bytes of its only message. */
+  private static void writeResultHeader(int fieldNumber, int length, WireWriter output) {
+    output
+        .writeDelimitedTag(MultiReadResponse.RESULTS_FIELD_NUMBER)
+        .writeVarint(CodedOutputStream.computeUInt32Size(fieldNumber, length) + length)
+        .writeDelimitedTag(fieldNumber)
+        .writeVarint(length);
   }
 
   private final class Read extends ApiCall {
     private final int requestOffset;
     private final int requestLength;
     private int resultFieldNumber;
+
+    // A completed read has one of these.
     private byte @Nullable [] result;
+    private @Nullable CompactMessage compactResult;
 
     Read(ApiMethod method, int fieldNumber, int requestOffset, int requestLength) {
       super(MultiRead.this.dispatcher, method, call.principal);
@@ -155,6 +196,17 @@ final class MultiRead {
     protected void sendResponse(byte[] encodedResponse, int offset, int length) {
       result = Arrays.copyOfRange(encodedResponse, offset, offset + length);
       onResult(length);
+    }
+
+    @Override
+    protected void sendCompact(CompactMessage response) {
+      if (!call.acceptsCompactResponse()) {
+        super.sendCompact(response);
+        return;
+      }
+      compactResult = response.copy();
+      hasCompactResult = true;
+      onResult(response.decodedLength());
     }
 
     @Override

@@ -14,6 +14,8 @@ import io.raftgraph.engine.runtime.Settings;
 import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.Limits;
 import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.compact.CompactEncoder;
+import io.raftgraph.protocol.compact.CompactMessage;
 import io.raftgraph.protocol.v1.AccessRole;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
@@ -40,6 +42,9 @@ public final class RequestDispatcher {
   /** A decoded field takes up to 50 times its encoded size, so tiny fields are limited by count. */
   private static final int MAX_FIELD_COUNT = 2_000_000;
 
+  /** A smaller response has too little repetition. */
+  private static final int MIN_COMPACTED_BYTES = 512;
+
   private static final Logger LOG = LoggerFactory.getLogger(RequestDispatcher.class);
 
   /** The encoded requests of all loops take at most this fraction of the heap. */
@@ -57,6 +62,7 @@ public final class RequestDispatcher {
   private final RequestMetrics.Recorder recorder;
   private final StageMetrics stages;
   private final Pacer pacer;
+  private final CompactEncoder compactEncoder = new CompactEncoder();
   private final WireReader reader = new WireReader();
 
   /** Null until the first read or write after the start of the engine. */
@@ -194,6 +200,15 @@ public final class RequestDispatcher {
               : ErrorCode.OUTCOME_UNKNOWN,
           "internal error; see the node's log");
     }
+  }
+
+  /** Returns null unless the compact form is shorter. It is valid until the next call. */
+  public @Nullable CompactMessage compactResponse(byte[] bytes, int offset, int length) {
+    if (length < MIN_COMPACTED_BYTES || length > CompactEncoder.MAX_INPUT_BYTES) {
+      return null;
+    }
+    CompactMessage compact = compactEncoder.encode(bytes, offset, length);
+    return compact.getEncodingSize() < length ? compact : null;
   }
 
   /** Parses a request of {@code method}, and refuses unknown fields. */

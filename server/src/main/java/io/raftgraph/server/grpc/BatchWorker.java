@@ -6,6 +6,7 @@ import io.raftgraph.engine.admission.RequestPriority;
 import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.ResponseSizeHeader;
 import io.raftgraph.protocol.compact.CompactEncoder;
+import io.raftgraph.protocol.compact.CompactMessage;
 import io.raftgraph.protocol.v1.BatchResponse;
 import io.raftgraph.protocol.v1.BatchResult;
 import io.raftgraph.protocol.v1.ErrorCode;
@@ -38,13 +39,6 @@ final class BatchWorker {
 
   /** An upper bound of the bytes of a {@code BatchResponse} around its only response. */
   private static final int ENVELOPE_BYTES = 64;
-
-  /** A smaller response has too little repetition. */
-  private static final int MIN_COMPACTED_BYTES = 512;
-
-  /** Shared by the streams of a loop, so that its buffers stay in the processor's cache. */
-  private static final ThreadLocal<CompactEncoder> ENCODERS =
-      ThreadLocal.withInitial(CompactEncoder::new);
 
   private static final ErrorDetail INVALID_CALL =
       Errors.createDetail(
@@ -129,21 +123,31 @@ final class BatchWorker {
    * and without an index all nodes share that traffic.
    */
   private void addResponse(long id, int fieldNumber, byte[] bytes, int offset, int length) {
-    if (options.acceptsCompactResults()
-        && length >= MIN_COMPACTED_BYTES
-        && length <= CompactEncoder.MAX_INPUT_BYTES
-        && loop.getEngineLoop().getNode().getIndexNodes().isOwnIndexReady()) {
-      CompactEncoder encoder = ENCODERS.get();
-      int compactLength = encoder.encode(bytes, offset, length);
-      if (compactLength < length) {
-        addResult(id, BatchResult.COMPACT_FIELD_NUMBER, encoder.getOutput(), 0, compactLength);
-        return;
-      }
+    CompactMessage compact =
+        options.acceptsCompactResults()
+                && loop.getEngineLoop().getNode().getIndexNodes().isOwnIndexReady()
+            ? dispatcher.compactResponse(bytes, offset, length)
+            : null;
+    if (compact != null) {
+      addCompactResult(id, compact);
+    } else {
+      addResult(id, fieldNumber, bytes, offset, length);
     }
-    addResult(id, fieldNumber, bytes, offset, length);
+  }
+
+  private void addCompactResult(long id, CompactMessage response) {
+    beginResult(id, BatchResult.COMPACT_FIELD_NUMBER, response.getEncodingSize());
+    response.writeEncoding(results);
+    endResult();
   }
 
   private void addResult(long id, int fieldNumber, byte[] bytes, int offset, int length) {
+    beginResult(id, fieldNumber, length);
+    results.writeRaw(bytes, offset, length);
+    endResult();
+  }
+
+  private void beginResult(long id, int fieldNumber, int length) {
     if (length > MAX_SHARED_BYTES) {
       flushResults();
     }
@@ -153,7 +157,10 @@ final class BatchWorker {
             + length;
     results.writeDelimitedTag(BatchResponse.RESULTS_FIELD_NUMBER).writeVarint(resultLength);
     results.writeVarintField(BatchResult.ID_FIELD_NUMBER, id);
-    results.writeDelimitedTag(fieldNumber).writeVarint(length).writeRaw(bytes, offset, length);
+    results.writeDelimitedTag(fieldNumber).writeVarint(length);
+  }
+
+  private void endResult() {
     if (resultCount++ == 0) {
       loop.runAfterCycle(flushTask);
     }
@@ -217,6 +224,20 @@ final class BatchWorker {
     @Override
     protected void sendResponse(byte[] encodedResponse, int offset, int length) {
       addResponse(id, fieldNumber, encodedResponse, offset, length);
+    }
+
+    @Override
+    protected boolean acceptsCompactResponse() {
+      return options.acceptsCompactResults();
+    }
+
+    @Override
+    protected void sendCompact(CompactMessage response) {
+      if (acceptsCompactResponse() && response.decodedLength() <= CompactEncoder.MAX_INPUT_BYTES) {
+        addCompactResult(id, response);
+      } else {
+        super.sendCompact(response);
+      }
     }
 
     @Override

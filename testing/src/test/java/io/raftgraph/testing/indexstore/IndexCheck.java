@@ -79,7 +79,7 @@ final class IndexCheck {
     for (int count = 0; count < RiskQuery.PAYMENT_LIMIT && edges.next(); count++) {
       results[resultCount++] = edges.neighbor();
       edges.key().writeDelimited(output.writeVarint(edges.timestampMs()));
-      edges.writeProperties(null, output.writeVarint(edges.version()));
+      edges.properties().writeTo(output.writeVarint(edges.version()));
     }
   }
 

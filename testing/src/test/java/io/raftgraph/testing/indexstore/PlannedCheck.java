@@ -15,6 +15,7 @@ import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.traversal.TimeWindow;
 import io.raftgraph.index.IndexReader;
 import io.raftgraph.index.TraversalIndex;
+import io.raftgraph.protocol.compact.CompactMessage;
 import io.raftgraph.protocol.v1.FindPathsRequest;
 import io.raftgraph.protocol.v1.TraverseRequest;
 import io.raftgraph.protocol.wire.WireWriter;
@@ -102,7 +103,7 @@ final class PlannedCheck {
       // A cycle was found, whose edges a node reads on the shards.
       return;
     }
-    session.finishResponse();
-    responseBytes += session.getResponse().size();
+    CompactMessage compact = session.finishResponse();
+    responseBytes += compact == null ? session.getResponse().size() : compact.length();
   }
 }

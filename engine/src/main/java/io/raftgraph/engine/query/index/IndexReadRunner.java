@@ -14,6 +14,7 @@ import io.raftgraph.engine.query.index.plan.IndexPlan;
 import io.raftgraph.engine.query.index.plan.IndexPrefix;
 import io.raftgraph.engine.query.request.ReadOptions;
 import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.NodeFailures;
 import io.raftgraph.engine.runtime.RequestStage;
 import io.raftgraph.engine.shard.Waiter;
 import io.raftgraph.graph.schema.CompiledSchema;
@@ -21,6 +22,7 @@ import io.raftgraph.graph.schema.IndexLayout;
 import io.raftgraph.index.IndexReader;
 import io.raftgraph.index.TraversalIndex;
 import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.compact.CompactMessage;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -170,8 +172,10 @@ final class IndexReadRunner {
         resources.getMaxEdgeCount(options),
         options.profile() ? new QueryProfiler(loop) : null);
     Consumer<QueryExecution> remainder;
+    CompactMessage compactResponse;
     try {
       remainder = runPlan(current, coverage.getIndex().getLayout(), read);
+      compactResponse = remainder == null ? current.finishResponse() : null;
     } catch (RuntimeException e) {
       handleException(e, coverage, read);
       return;
@@ -179,18 +183,19 @@ final class IndexReadRunner {
     if (remainder == null) {
       counters.countAnswer();
       read.context().countExaminedEdges(current.getBudget().getExaminedEdgeCount());
-      read.respond(
-          current.getResponse().array(),
-          0,
-          current.getResponse().size(),
-          loop.getNode().getFailures());
+      NodeFailures failures = loop.getNode().getFailures();
+      if (compactResponse != null) {
+        read.respondCompact(compactResponse, failures);
+      } else {
+        read.respond(current.getResponse().array(), 0, current.getResponse().size(), failures);
+      }
     } else {
       counters.countPartialAnswer();
       runOnShards(read, remainder);
     }
   }
 
-  /** Returns the rest of the request, or null if the session has the whole response. */
+  /** Returns the rest of the request, or null if the session has the whole result. */
   private @Nullable Consumer<QueryExecution> runPlan(
       IndexSession current, IndexLayout layout, PlannedRead read) {
     if (read.context().isCancelled()
@@ -200,7 +205,6 @@ final class IndexReadRunner {
     IndexPlan plan = read.query().findIndexPlan(layout);
     if (plan != null) {
       plan.run(current, read.startIds(), read.windows());
-      current.finishResponse();
       return null;
     }
     IndexPrefix prefix = read.query().findIndexPrefix(layout);

@@ -7,6 +7,7 @@ import io.raftgraph.engine.runtime.NodeFailures;
 import io.raftgraph.engine.runtime.RequestContext;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.traversal.TimeWindow;
+import io.raftgraph.protocol.compact.CompactMessage;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -34,6 +35,14 @@ public record PlannedRead(
   void respond(byte[] response, int offset, int length, NodeFailures failures) {
     try {
       context.respond(response, offset, length);
+    } catch (RuntimeException e) {
+      var _ = failures.recordFailure("a read", e);
+    }
+  }
+
+  void respondCompact(CompactMessage response, NodeFailures failures) {
+    try {
+      context.respondCompact(response);
     } catch (RuntimeException e) {
       var _ = failures.recordFailure("a read", e);
     }

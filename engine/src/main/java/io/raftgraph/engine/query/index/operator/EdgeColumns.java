@@ -3,11 +3,11 @@ package io.raftgraph.engine.query.index.operator;
 import io.raftgraph.graph.schema.IndexLayout;
 import io.raftgraph.graph.schema.IndexedLabel;
 import io.raftgraph.graph.store.EdgeDirection;
-import io.raftgraph.graph.store.Slice;
-import io.raftgraph.graph.store.Varints;
+import io.raftgraph.index.ElementEncoder;
 import io.raftgraph.index.IndexReader;
 import io.raftgraph.index.IndexedEdgeCursor;
 import io.raftgraph.index.list.SelectedEdges;
+import io.raftgraph.index.result.CompactWriter;
 import io.raftgraph.protocol.v1.Edge;
 import io.raftgraph.protocol.wire.WireWriter;
 
@@ -22,18 +22,14 @@ public final class EdgeColumns {
   private final IndexReader reader;
   private final IndexedLabel[] labels;
   private final IndexedEdgeCursor cursor;
-  private final CoveredVertices vertices;
 
-  // Consecutive edges of a result usually have one owner.
-  private final WireWriter ownerId = new WireWriter();
-  private final Slice ownerIdView = new Slice();
-  private int encodedOwner;
+  private final ElementEncoder encoder;
 
-  EdgeColumns(IndexReader reader, IndexLayout layout, CoveredVertices vertices) {
+  EdgeColumns(IndexReader reader, IndexLayout layout, ElementEncoder encoder) {
     this.reader = reader;
     this.labels = layout.getEdgeLabels().toArray(IndexedLabel[]::new);
     this.cursor = new IndexedEdgeCursor(reader);
-    this.vertices = vertices;
+    this.encoder = encoder;
   }
 
   /** Names one list of {@code owner}. */
@@ -44,7 +40,6 @@ public final class EdgeColumns {
 
   void clear() {
     selected.truncate(0);
-    encodedOwner = IndexReader.NO_VERTEX;
   }
 
   /** Returns the vertex that was expanded to select {@code edge}. */
@@ -76,31 +71,15 @@ public final class EdgeColumns {
     getDetails(edge).key().writeTo(output);
   }
 
-  /** Appends the fields of an {@link Edge}. Its label must have whole edges. */
-  public void writeEdge(int edge, IndexProjection projection, WireWriter output) {
-    IndexedLabel label = getLabel(edge);
-    writeEnd(edge, !isIncoming(edge), Edge.SOURCE_FIELD_NUMBER, output);
-    label.getName().writeField(output, Edge.LABEL_FIELD_NUMBER);
-    writeEnd(edge, isIncoming(edge), Edge.TARGET_FIELD_NUMBER, output);
-    Slice key = getDetails(edge).key();
-    if (!key.isEmpty()) {
-      key.writeField(output, Edge.KEY_FIELD_NUMBER);
-    }
-    Varints.writeLong(output.writeByte(Edge.TIMESTAMP_MS_FIELD_NUMBER << 3), getTimestampMs(edge));
-    projection.writeProperties(cursor, label, Edge.PROPERTIES_FIELD_NUMBER, output);
-    Varints.writeLong(output.writeByte(Edge.VERSION_FIELD_NUMBER << 3), cursor.version());
-  }
-
-  public void writeEdgeField(
-      int edge, IndexProjection projection, int fieldNumber, WireWriter output) {
-    int start = output.beginDelimitedField(fieldNumber);
-    writeEdge(edge, projection, output);
-    output.endDelimited(start);
+  /** Appends an {@link Edge} to the response. Its label must have whole edges. */
+  public void writeEdgeField(int edge, IndexProjection projection, int fieldNumber) {
+    projection.selectProperties(getDetails(edge), getLabel(edge));
+    encoder.writeEdge(fieldNumber, getOwner(edge), isIncoming(edge), cursor);
   }
 
   /** Appends each selected property of {@code edge} as field {@code fieldNumber}. */
   public void writeProperties(
-      int edge, IndexProjection projection, int fieldNumber, WireWriter output) {
+      int edge, IndexProjection projection, int fieldNumber, CompactWriter output) {
     projection.writeProperties(getDetails(edge), getLabel(edge), fieldNumber, output);
   }
 
@@ -111,19 +90,6 @@ public final class EdgeColumns {
 
   void prefetchNeighborRows(int firstEdge) {
     reader.prefetchVertices(selected.getNeighbors(), firstEdge, selected.size());
-  }
-
-  private void writeEnd(int edge, boolean isOwner, int fieldNumber, WireWriter output) {
-    if (!isOwner) {
-      vertices.writeIdField(getNeighbor(edge), fieldNumber, output);
-      return;
-    }
-    if (encodedOwner != getOwner(edge)) {
-      encodedOwner = getOwner(edge);
-      vertices.writeId(encodedOwner, ownerId.clear());
-      ownerIdView.wrap(ownerId);
-    }
-    ownerIdView.writeField(output, fieldNumber);
   }
 
   private IndexedLabel getLabel(int edge) {

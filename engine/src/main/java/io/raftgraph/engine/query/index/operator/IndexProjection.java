@@ -4,7 +4,7 @@ import io.raftgraph.graph.schema.IndexedLabel;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.traversal.Projection;
 import io.raftgraph.index.IndexedElement;
-import io.raftgraph.protocol.wire.WireWriter;
+import io.raftgraph.index.result.CompactWriter;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -23,9 +23,15 @@ public final class IndexProjection {
     this.listedMasks = labels.stream().mapToInt(label -> label.selectProperties(filter)).toArray();
   }
 
+  /** Makes {@code element} select the properties of this projection. */
+  public void selectProperties(IndexedElement element, IndexedLabel label) {
+    element.selectProperties(listedMasks[label.getOrdinal()], nameFilter);
+  }
+
   /** Appends each selected property of {@code element} as field {@code fieldNumber}. */
   public void writeProperties(
-      IndexedElement element, IndexedLabel label, int fieldNumber, WireWriter output) {
-    element.writeProperties(listedMasks[label.getOrdinal()], nameFilter, fieldNumber, output);
+      IndexedElement element, IndexedLabel label, int fieldNumber, CompactWriter output) {
+    selectProperties(element, label);
+    element.writeSelected(fieldNumber, output);
   }
 }

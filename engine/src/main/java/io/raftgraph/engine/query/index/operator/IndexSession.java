@@ -12,8 +12,11 @@ import io.raftgraph.graph.traversal.Aggregator;
 import io.raftgraph.graph.traversal.EdgeListReader;
 import io.raftgraph.graph.traversal.TimeOrders;
 import io.raftgraph.graph.traversal.TimeWindow;
+import io.raftgraph.index.ElementEncoder;
 import io.raftgraph.index.IndexReader;
 import io.raftgraph.index.IndexedEdgeCursor;
+import io.raftgraph.index.result.CompactWriter;
+import io.raftgraph.protocol.compact.CompactMessage;
 import io.raftgraph.protocol.v1.TraverseResponse;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.ArrayList;
@@ -36,6 +39,8 @@ public final class IndexSession {
   private final EdgeColumns edges;
   private final StepScanner scanner;
   private final WireWriter response = new WireWriter();
+  private final CompactWriter compactResponse = new CompactWriter(response);
+  private final ElementEncoder encoder;
   private final List<LongTable> tables = new ArrayList<>();
 
   private int[] prefetchedVertices = new int[INITIAL_VERTEX_COUNT];
@@ -49,7 +54,8 @@ public final class IndexSession {
     this.shards = new ShardCoverage(reader, shardCount);
     this.vertices = new CoveredVertices(reader, shards, budget);
     this.rows = new RowReader(reader, layout, vertices, budget);
-    this.edges = new EdgeColumns(reader, layout, vertices);
+    this.encoder = new ElementEncoder(reader, compactResponse);
+    this.edges = new EdgeColumns(reader, layout, encoder);
     this.scanner = new StepScanner(this, reader, edges, budget);
   }
 
@@ -66,7 +72,8 @@ public final class IndexSession {
     shards.beginRead();
     vertices.beginRead();
     edges.clear();
-    response.clear();
+    compactResponse.clear();
+    encoder.beginResponse();
     usedTableCount = 0;
     profiler = newProfiler;
     isTruncated = false;
@@ -98,7 +105,16 @@ public final class IndexSession {
     return edges;
   }
 
-  /** Returns the writer of the encoded response's fields. */
+  public ElementEncoder getEncoder() {
+    return encoder;
+  }
+
+  /** Returns the writer whose literals are {@link #getResponse}. */
+  public CompactWriter getCompactResponse() {
+    return compactResponse;
+  }
+
+  /** Returns the writer of the response's plain fields. */
   public WireWriter getResponse() {
     return response;
   }
@@ -170,12 +186,16 @@ public final class IndexSession {
     reader.prefetchKeys(prefetchedVertices, 0, count);
   }
 
-  /** Adds the fields that all read responses share. */
-  public void finishResponse() {
+  /**
+   * Adds the fields that all read responses share. Returns the response, or null if it is the plain
+   * content of {@link #getResponse}. Either is valid until the next read.
+   */
+  public @Nullable CompactMessage finishResponse() {
     shards.writeShardReads(response);
     addProfileSample(0);
     QueryExecution.writeSummary(isTruncated, budget.getExaminedEdgeCount(), profiler, response);
     response.writeVarintField(TraverseResponse.ANSWERED_BY_INDEX_FIELD_NUMBER, 1);
+    return compactResponse.finishMessage();
   }
 
   /** Returns what the steps so far add to a response that the shards complete. */

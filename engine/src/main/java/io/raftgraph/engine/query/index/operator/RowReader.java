@@ -5,12 +5,9 @@ import static java.util.Objects.requireNonNull;
 import io.raftgraph.graph.schema.IndexLayout;
 import io.raftgraph.graph.schema.IndexedLabel;
 import io.raftgraph.graph.store.PropertySource;
-import io.raftgraph.graph.store.Varints;
 import io.raftgraph.index.IndexReader;
 import io.raftgraph.index.IndexedVertexCursor;
-import io.raftgraph.protocol.v1.PropertyMap;
-import io.raftgraph.protocol.v1.Vertex;
-import io.raftgraph.protocol.wire.WireWriter;
+import io.raftgraph.index.result.CompactWriter;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the rows of vertices. As on the shards, one that does not exist has no properties. */
@@ -60,18 +57,17 @@ public final class RowReader {
   }
 
   /** Appends each selected property of the current row as field {@code fieldNumber}. */
-  public void writeProperties(RowSelection selection, int fieldNumber, WireWriter output) {
+  public void writeProperties(RowSelection selection, int fieldNumber, CompactWriter output) {
     selection.getProjection().writeProperties(cursor, getLabel(), fieldNumber, output);
   }
 
-  /** Appends the fields of a {@link Vertex} that follow its id. */
-  public void writeDetails(int vertex, RowSelection selection, WireWriter output) {
-    if (findRow(vertex, selection)) {
-      int start = output.beginDelimitedField(Vertex.PROPERTIES_FIELD_NUMBER);
-      writeProperties(selection, PropertyMap.PROPERTIES_FIELD_NUMBER, output);
-      output.endDelimited(start);
-      Varints.writeLong(output.writeByte(Vertex.VERSION_FIELD_NUMBER << 3), cursor.version());
+  /** Returns a cursor that has selected the properties of {@code vertex}, if that has a row. */
+  public @Nullable IndexedVertexCursor selectRow(int vertex, RowSelection selection) {
+    if (!findRow(vertex, selection)) {
+      return null;
     }
+    selection.getProjection().selectProperties(cursor, getLabel());
+    return cursor;
   }
 
   private IndexedLabel getLabel() {

@@ -1,10 +1,14 @@
 package io.raftgraph.engine.query.index.plan;
 
+import io.raftgraph.engine.query.index.operator.IndexProjection;
 import io.raftgraph.engine.query.index.operator.IndexSession;
 import io.raftgraph.engine.query.index.operator.LongTable;
 import io.raftgraph.engine.query.index.operator.RowSelection;
 import io.raftgraph.engine.query.result.ElementSelector;
 import io.raftgraph.engine.query.result.ResultSelection;
+import io.raftgraph.index.ElementEncoder;
+import io.raftgraph.index.IndexedVertexCursor;
+import io.raftgraph.index.result.CompactWriter;
 import io.raftgraph.protocol.v1.TraverseResponse;
 import io.raftgraph.protocol.v1.Vertex;
 import io.raftgraph.protocol.wire.WireWriter;
@@ -17,14 +21,17 @@ final class ElementWriter {
 
   private final IndexSession session;
   private final WireWriter response;
+  private final CompactWriter compactResponse;
   private final int fieldNumber;
   private final @Nullable ElementSelector selector;
   private int fieldOffset;
+  private int decodedOffset;
   private int elementOffset;
 
   ElementWriter(IndexSession session, int fieldNumber, @Nullable ResultSelection selection) {
     this.session = session;
     this.response = session.getResponse();
+    this.compactResponse = session.getCompactResponse();
     this.fieldNumber = fieldNumber;
     this.selector = selection == null ? null : new ElementSelector(selection);
   }
@@ -45,33 +52,30 @@ final class ElementWriter {
         new ElementWriter(session, TraverseResponse.VERTICES_FIELD_NUMBER, selection);
     session.prefetchKeys(vertices);
     for (int index = 0; index < vertices.size(); index++) {
-      WireWriter element = writer.beginElement();
-      session.getVertices().writeId(vertices.getVertex(index), element);
-      if (properties != null) {
-        session.getRows().writeDetails(vertices.getVertex(index), properties, element);
-      }
-      if (hasHopCounts) {
-        element.writeVarintField(Vertex.HOPS_FIELD_NUMBER, vertices.getValue(index));
-      }
-      writer.endElement();
+      writer.writeVertex(
+          vertices.getVertex(index),
+          properties,
+          hasHopCounts ? vertices.getValue(index) : ElementEncoder.NO_HOPS);
     }
     writer.finish();
   }
 
-  /** Starts an element, and returns the writer of its fields. */
+  void writeEdge(int edge, IndexProjection projection) {
+    beginField(selector == null);
+    session.getEdges().writeEdgeField(edge, projection, fieldNumber);
+    endField();
+  }
+
+  /** Starts an element, and returns the writer of its plain fields. */
   WireWriter beginElement() {
-    fieldOffset = response.size();
+    beginField(false);
     elementOffset = response.beginDelimitedField(fieldNumber);
     return response;
   }
 
   void endElement() {
     response.endDelimited(elementOffset);
-    session.getBudget().addBytes(response.size() - fieldOffset);
-    if (selector != null) {
-      session.getBudget().addCost(SELECTION_COST);
-      selector.takeElement(response, fieldOffset);
-    }
+    endField();
   }
 
   void finish() {
@@ -80,6 +84,39 @@ final class ElementWriter {
       while (selector.getHeldCount() > 0) {
         selector.writeFirstElement(response);
       }
+    }
+  }
+
+  private void writeVertex(int vertex, @Nullable RowSelection properties, long hopCount) {
+    IndexedVertexCursor row =
+        properties == null ? null : session.getRows().selectRow(vertex, properties);
+    if (vertex >= 0) {
+      beginField(selector == null);
+      session.getEncoder().writeVertex(fieldNumber, vertex, row, hopCount);
+      endField();
+      return;
+    }
+    // Only the request names this vertex.
+    session.getVertices().writeId(vertex, beginElement());
+    if (hopCount != ElementEncoder.NO_HOPS) {
+      response.writeVarintField(Vertex.HOPS_FIELD_NUMBER, hopCount);
+    }
+    endElement();
+  }
+
+  /** A selector reads the element back, and so needs its plain form. */
+  private void beginField(boolean isCompact) {
+    fieldOffset = response.size();
+    decodedOffset = compactResponse.getDecodedLength();
+    compactResponse.setEnabled(isCompact);
+  }
+
+  private void endField() {
+    compactResponse.setEnabled(false);
+    session.getBudget().addBytes(compactResponse.getDecodedLength() - decodedOffset);
+    if (selector != null) {
+      session.getBudget().addCost(SELECTION_COST);
+      selector.takeElement(response, fieldOffset);
     }
   }
 }

@@ -17,6 +17,7 @@ import io.raftgraph.engine.query.traversal.TraversalPlan;
 import io.raftgraph.graph.schema.IndexLayout;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.traversal.Aggregator;
+import io.raftgraph.index.result.CompactWriter;
 import io.raftgraph.protocol.v1.AggregateRequest;
 import io.raftgraph.protocol.v1.Aggregates;
 import io.raftgraph.protocol.v1.TraverseResponse;
@@ -49,7 +50,7 @@ final class IndexAggregation {
     /** By key: the index in {@link #lastEdges} at which it first occurred. */
     private final IntArrayList firstIndexes = new IntArrayList();
 
-    private final WireWriter key = new WireWriter();
+    private final CompactWriter key = new CompactWriter(new WireWriter());
     private final Slice keyView = new Slice();
     private @Nullable IndexHop neighborHop;
 
@@ -77,9 +78,10 @@ final class IndexAggregation {
         int edgeNumber = distinctEdges == null ? -1 : distinctEdges.intern(edge);
         addToGroup(TOTAL_GROUP, edge, edgeNumber);
         if (hasGroups) {
-          writeKey(index, false, key.clear());
-          session.getBudget().addBytes(key.size());
-          int keyIndex = keys.putMinimum(keyView.wrap(key), lastEdges.getHopCount(index));
+          key.clear();
+          writeKey(index, false, key);
+          session.getBudget().addBytes(keyView.wrap(key.getLiterals()).length());
+          int keyIndex = keys.putMinimum(keyView, lastEdges.getHopCount(index));
           if (keyIndex == firstIndexes.size()) {
             firstIndexes.addInt(index);
           }
@@ -118,7 +120,7 @@ final class IndexAggregation {
           new ElementWriter(session, TraverseResponse.GROUPS_FIELD_NUMBER, plan.selection);
       for (int index = 0; index < keys.size(); index++) {
         WireWriter element = writer.beginElement();
-        writeKey(firstIndexes.getInt(index), true, element);
+        writeKey(firstIndexes.getInt(index), true, session.getCompactResponse());
         if (plan.hasHopRange && !request.getGroupByHops()) {
           element.writeVarintField(Aggregates.HOPS_FIELD_NUMBER, keys.getValue(index));
         }
@@ -131,7 +133,8 @@ final class IndexAggregation {
     /**
      * Appends the key of an element of {@link #lastEdges}, with dense ids unless it is returned.
      */
-    private void writeKey(int index, boolean isReturned, WireWriter output) {
+    private void writeKey(int index, boolean isReturned, CompactWriter target) {
+      WireWriter output = target.getLiterals();
       int edge = lastEdges.getEdge(index);
       if (request.getGroupByNeighbor()) {
         writeVertex(edges.getNeighbor(edge), Aggregates.VERTEX_FIELD_NUMBER, isReturned, output);
@@ -147,12 +150,12 @@ final class IndexAggregation {
         output.writeVarintField(Aggregates.HOPS_FIELD_NUMBER, lastEdges.getHopCount(index));
       }
       if (edgeKey != null) {
-        edges.writeProperties(edge, edgeKey, Aggregates.EDGE_PROPERTIES_FIELD_NUMBER, output);
+        edges.writeProperties(edge, edgeKey, Aggregates.EDGE_PROPERTIES_FIELD_NUMBER, target);
       }
       if (vertexKey != null && session.getRows().findRow(edges.getNeighbor(edge), vertexKey)) {
         session
             .getRows()
-            .writeProperties(vertexKey, Aggregates.VERTEX_PROPERTIES_FIELD_NUMBER, output);
+            .writeProperties(vertexKey, Aggregates.VERTEX_PROPERTIES_FIELD_NUMBER, target);
       }
     }
 

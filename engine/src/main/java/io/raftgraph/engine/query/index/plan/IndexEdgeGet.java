@@ -60,7 +60,8 @@ final class IndexEdgeGet implements IndexPlan {
       if (list.neighbor() == target && list.key().equals(key)) {
         WireWriter response = session.getResponse();
         response.writeVarintField(GetResponse.FOUND_FIELD_NUMBER, 1);
-        projection.writeProperties(list, label, GetResponse.PROPERTIES_FIELD_NUMBER, response);
+        projection.writeProperties(
+            list, label, GetResponse.PROPERTIES_FIELD_NUMBER, session.getCompactResponse());
         response.writeVarintField(GetResponse.VERSION_FIELD_NUMBER, list.version());
         response.writeVarintField(GetResponse.TIMESTAMP_MS_FIELD_NUMBER, list.timestampMs());
         return;

@@ -54,7 +54,7 @@ record IndexPath(
   private void writeEdge(IndexSession session, IndexProjection projection) {
     WireWriter response = session.getResponse();
     int oldSize = response.size();
-    session.getEdges().writeEdgeField(edge, projection, GraphPath.EDGES_FIELD_NUMBER, response);
+    session.getEdges().writeEdgeField(edge, projection, GraphPath.EDGES_FIELD_NUMBER);
     session.getBudget().addBytes(response.size() - oldSize);
   }
 

@@ -32,8 +32,6 @@ final class IndexPathEnumeration {
   /** The paths that were written. Null if the search cannot find one twice. */
   private final @Nullable SliceTable writtenPaths;
 
-  private final WireWriter key = new WireWriter();
-
   // The current path has hopCount edges, each with its step.
   private final int[] pathEdges;
   private final int[] pathSteps;
@@ -115,23 +113,28 @@ final class IndexPathEnumeration {
 
   private void addPath() {
     if (writtenPaths != null) {
-      writePath(!isSimple, key.clear());
-      if (!writtenPaths.add(new Slice().wrap(key))) {
+      WireWriter response = session.getResponse();
+      int keyOffset = response.size();
+      writePath(!isSimple);
+      Slice key = new Slice().wrap(response.array(), keyOffset, response.size() - keyOffset);
+      response.truncate(keyOffset);
+      if (!writtenPaths.add(key)) {
         return;
       }
     }
-    writePath(true, writer.beginElement());
+    writer.beginElement();
+    writePath(true);
     writer.endElement();
   }
 
-  private void writePath(boolean includesEdges, WireWriter output) {
+  private void writePath(boolean includesEdges) {
+    WireWriter output = session.getResponse();
     session.getVertices().writeIdField(start, GraphPath.VERTICES_FIELD_NUMBER, output);
     for (int index = 0; index < hopCount; index++) {
       int oldSize = output.size();
       int edge = pathEdges[index];
       if (includesEdges) {
-        edges.writeEdgeField(
-            edge, projections.get(pathSteps[index]), GraphPath.EDGES_FIELD_NUMBER, output);
+        edges.writeEdgeField(edge, projections.get(pathSteps[index]), GraphPath.EDGES_FIELD_NUMBER);
       }
       session
           .getVertices()

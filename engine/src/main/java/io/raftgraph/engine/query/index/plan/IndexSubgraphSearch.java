@@ -82,8 +82,7 @@ final class IndexSubgraphSearch implements IndexPlan {
         frontier.intern(neighbor);
       }
       if (distinctEdges == null || distinctEdges.add(edge)) {
-        edges.writeEdge(edge, projection, writer.beginElement());
-        writer.endElement();
+        writer.writeEdge(edge, projection);
       }
     }
     return frontier;

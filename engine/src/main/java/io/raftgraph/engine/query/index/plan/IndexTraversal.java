@@ -150,14 +150,14 @@ final class IndexTraversal implements IndexPlan {
     ElementWriter writer =
         new ElementWriter(session, TraverseResponse.EDGES_FIELD_NUMBER, plan.selection);
     EdgeColumns edges = session.getEdges();
+    IndexProjection projection = edgeProjections.getLast();
     if (distinctEdges == null && lastEdges.size() > 0) {
       edges.prefetchNeighborKeys(lastEdges.getEdge(0), lastEdges.getEdge(lastEdges.size() - 1) + 1);
     }
     for (int index = 0; index < lastEdges.size(); index++) {
       int edge = lastEdges.getEdge(index);
       if (distinctEdges == null || distinctEdges.add(edge)) {
-        edges.writeEdge(edge, edgeProjections.getLast(), writer.beginElement());
-        writer.endElement();
+        writer.writeEdge(edge, projection);
       }
     }
     writer.finish();

@@ -34,7 +34,8 @@ final class IndexVertexGet implements IndexPlan {
     if (rows.findRow(session.getVertices().resolveVertex(startIds.getFirst()), properties)) {
       WireWriter response = session.getResponse();
       response.writeVarintField(GetResponse.FOUND_FIELD_NUMBER, 1);
-      rows.writeProperties(properties, GetResponse.PROPERTIES_FIELD_NUMBER, response);
+      rows.writeProperties(
+          properties, GetResponse.PROPERTIES_FIELD_NUMBER, session.getCompactResponse());
       response.writeVarintField(GetResponse.VERSION_FIELD_NUMBER, rows.getVersion());
     }
   }
