@@ -71,7 +71,10 @@ public final class ElementEncoder {
     }
   }
 
-  /** Appends the current {@link Edge} of {@code edge}, which has selected its properties. */
+  /**
+   * Appends the current {@link Edge} of {@code edge}, which has selected its properties. Its
+   * version is 0 unless the index has it.
+   */
   public void writeEdge(int fieldNumber, int owner, boolean isIncoming, IndexedEdgeCursor edge) {
     if (owner != encodedOwner) {
       encodedOwner = owner;
@@ -80,7 +83,7 @@ public final class ElementEncoder {
     IndexedLabel label = edge.getStoredLabel();
     byte[] tail = edge.getEntryArray();
     int keyLength = KeyCodec.getLength(tail, 0);
-    long version = edge.version();
+    long version = label.isWhole() ? edge.version() : 0;
     int neighborBytes = ids.moveTo(edge.neighbor());
     int sharedBytes = getFieldSize(ownerId.size()) + getFieldSize(label.getName().length());
     writeFieldHeader(

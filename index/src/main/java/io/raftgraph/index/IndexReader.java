@@ -1,5 +1,6 @@
 package io.raftgraph.index;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.raftgraph.graph.schema.IndexLayout;
 import io.raftgraph.graph.schema.IndexedLabel;
 import io.raftgraph.graph.store.EdgeDirection;
@@ -11,8 +12,10 @@ import io.raftgraph.index.dictionary.VertexLookups;
 import io.raftgraph.index.memory.Epochs;
 import io.raftgraph.index.memory.PageTable;
 import io.raftgraph.index.memory.References;
+import io.raftgraph.index.record.PinnedRecords;
 import io.raftgraph.index.record.RecordPrefetcher;
 import io.raftgraph.index.record.RecordTable;
+import io.raftgraph.index.record.StoredRows;
 import io.raftgraph.index.record.VertexRecords;
 import io.raftgraph.protocol.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +30,7 @@ public final class IndexReader implements AutoCloseable {
   public static final int NO_VERTEX = VertexDictionary.NO_VERTEX;
 
   final DictionaryCursor ids;
+  final PinnedRecords records;
 
   private final TraversalIndex index;
   private final VertexDictionary dictionary;
@@ -38,6 +42,7 @@ public final class IndexReader implements AutoCloseable {
   private final @Nullable PartState[] states;
 
   private final RecordPrefetcher prefetcher = new RecordPrefetcher();
+  private final long[] recordBatch = new long[RecordPrefetcher.BATCH_SIZE];
   private final WireWriter leftId = new WireWriter();
 
   /** Odd between {@link #begin} and {@link #end}. */
@@ -48,6 +53,7 @@ public final class IndexReader implements AutoCloseable {
     this.scope = scope;
     dictionary = index.dictionary;
     ids = new DictionaryCursor(dictionary);
+    records = new PinnedRecords(dictionary.getShardBits());
     lookups = new VertexLookups(dictionary);
     guard = index.epochs.createGuard(scope);
     states = new PartState[index.getShardCount()];
@@ -58,13 +64,17 @@ public final class IndexReader implements AutoCloseable {
   }
 
   /** Pins the published states. Ends the former read, if it is open. */
+  @SuppressWarnings("ReferenceEquality")
   public void begin() {
     readNumber += isOpen() ? 2 : 1;
     guard.enter();
     int firstShard = scope == Epochs.ALL_SCOPES ? 0 : scope;
     int endShard = scope == Epochs.ALL_SCOPES ? states.length : scope + 1;
     for (int shard = firstShard; shard < endShard; shard++) {
-      states[shard] = index.publishedStates.get(shard);
+      PartState state = index.publishedStates.get(shard);
+      if (state != states[shard]) {
+        pinState(shard, state);
+      }
     }
   }
 
@@ -119,6 +129,11 @@ public final class IndexReader implements AutoCloseable {
     return NO_VERTEX;
   }
 
+  /** Returns the bits of a vertex id that are its {@link #getShard}. */
+  public int getShardMask() {
+    return (1 << dictionary.getShardBits()) - 1;
+  }
+
   public int getShard(int vertex) {
     return dictionary.getShard(vertex);
   }
@@ -153,18 +168,34 @@ public final class IndexReader implements AutoCloseable {
 
   /** Loads the rows of {@code vertices} from {@code start} to before {@code end}, in parallel. */
   public void prefetchVertices(int[] vertices, int start, int end) {
+    checkOpen();
     for (int position = start; position < end; position += RecordPrefetcher.BATCH_SIZE) {
-      addPrefetchBatch(vertices, position, end);
-      prefetcher.loadRows();
+      records.loadRecords(vertices, position, getBatchSize(position, end), recordBatch);
+    }
+  }
+
+  /**
+   * Stores an integer property of each of {@code count} vertices from {@code start} on in {@code
+   * values}. For {@link StoredRows#NO_INTEGER}, only a cursor tells the value.
+   *
+   * @param propertyIndexes by the ordinal of a vertex label; -1 for none
+   */
+  public void readIntegers(
+      int[] vertices, int start, int count, int[] propertyIndexes, long[] values) {
+    checkOpen();
+    records.loadRecords(vertices, start, count, values);
+    for (int item = 0; item < count; item++) {
+      values[item] = StoredRows.findInteger(values[item], propertyIndexes);
     }
   }
 
   /** Like {@link #prefetchVertices}, and also loads the newest edges of one list of each vertex. */
   public void prefetchLists(
       int[] vertices, int start, int end, IndexedLabel label, EdgeDirection direction) {
+    checkOpen();
+    int sectionId = VertexRecords.getListSection(label, direction);
     for (int position = start; position < end; position += RecordPrefetcher.BATCH_SIZE) {
-      addPrefetchBatch(vertices, position, end);
-      prefetcher.loadLists(VertexRecords.getListSection(label, direction));
+      prefetcher.loadLists(records, vertices, position, getBatchSize(position, end), sectionId);
     }
   }
 
@@ -197,23 +228,24 @@ public final class IndexReader implements AutoCloseable {
       checkOpen();
       return References.NULL;
     }
-    PartState state = getState(getShard(vertex));
-    return RecordTable.findRecord(state.headPages(), dictionary.getIndex(vertex), state.version());
+    getState(getShard(vertex));
+    return records.findRecord(vertex);
   }
 
-  private void addPrefetchBatch(int[] vertices, int start, int end) {
-    checkOpen();
-    for (int position = start;
-        position < Math.min(end, start + RecordPrefetcher.BATCH_SIZE);
-        position++) {
-      int vertex = vertices[position];
-      PartState state = vertex < 0 ? null : states[getShard(vertex)];
-      if (state != null) {
-        prefetcher.addVertex(state.headPages(), dictionary.getIndex(vertex));
-      }
+  private void pinState(int shard, @Nullable PartState state) {
+    states[shard] = state;
+    if (state == null) {
+      records.unpinShard(shard);
+    } else {
+      records.pinVersion(shard, state.headPages(), state.version());
     }
   }
 
+  private static int getBatchSize(int start, int end) {
+    return Math.min(end - start, RecordPrefetcher.BATCH_SIZE);
+  }
+
+  @CanIgnoreReturnValue
   private PartState getState(int shard) {
     checkOpen();
     PartState state = states[shard];
@@ -227,7 +259,7 @@ public final class IndexReader implements AutoCloseable {
     return (readNumber & 1) != 0;
   }
 
-  private void checkOpen() {
+  void checkOpen() {
     if (!isOpen()) {
       throw new IllegalStateException("the reader has no open read");
     }

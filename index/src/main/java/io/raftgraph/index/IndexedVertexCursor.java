@@ -1,20 +1,16 @@
 package io.raftgraph.index;
 
-import com.google.protobuf.CodedInputStream;
 import io.raftgraph.graph.schema.IndexedLabel;
 import io.raftgraph.graph.store.PropertyReader;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.store.Varints;
 import io.raftgraph.index.memory.NativeBytes;
 import io.raftgraph.index.record.VertexRecords;
-import io.raftgraph.protocol.v1.Property;
 import io.raftgraph.protocol.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
 /** A reusable cursor that looks up the rows of vertices. Slices are valid until it moves. */
 public final class IndexedVertexCursor extends IndexedElement {
-  private static final int INTEGER_TAG = Property.INTEGER_VALUE_FIELD_NUMBER << 3;
-
   private final IndexReader reader;
   private final IndexedLabel[] labels;
   private final WireWriter row = new WireWriter();
@@ -54,22 +50,6 @@ public final class IndexedVertexCursor extends IndexedElement {
     return label != null || vertex == IndexReader.NO_VERTEX
         ? label
         : reader.getLayout().findVertexLabel(reader.getLabel(vertex));
-  }
-
-  /**
-   * Returns a listed property of the row, or {@code fallback} unless it is an integer. The row must
-   * exist.
-   */
-  public long getInteger(int propertyIndex, long fallback) {
-    byte[] array = row.array();
-    for (int offset = Varints.skip(array, 1);
-        offset < row.size();
-        offset = skipEntry(array, offset)) {
-      if (array[offset] == propertyIndex && array[offset + 1] == INTEGER_TAG) {
-        return CodedInputStream.decodeZigZag64(Varints.readLong(array, offset + 2));
-      }
-    }
-    return fallback;
   }
 
   /** Returns 0 if the index has no row of the vertex. */

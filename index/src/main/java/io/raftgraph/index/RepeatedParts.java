@@ -16,5 +16,8 @@ final class RepeatedParts {
   /** An incoming edge's label and target. */
   static final long IN_EDGE_END = 4L << 60;
 
+  /** A whole vertex, of which only the key, the values and the version may differ. */
+  static final long VERTEX = 5L << 60;
+
   private RepeatedParts() {}
 }

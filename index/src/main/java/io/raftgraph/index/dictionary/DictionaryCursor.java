@@ -5,7 +5,6 @@ import com.google.protobuf.CodedOutputStream;
 import io.raftgraph.graph.store.KeyCodec;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.store.Varints;
-import io.raftgraph.index.memory.NativeBytes;
 import io.raftgraph.index.result.CompactWriter;
 import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.protocol.wire.WireWriter;
@@ -33,16 +32,18 @@ public final class DictionaryCursor {
   private final WireWriter keyBuffer = new WireWriter();
   private final WireWriter idBuffer = new WireWriter();
 
-  /** By shard: the slot pages when this cursor last needed more. Pages never move. */
-  private final long[][] slotPages;
+  private final int shardBits;
 
-  private final long[] lines = new long[2 * PREFETCHED_KEY_COUNT];
+  /** By the number of a slot page followed by the bits of its shard: its address, or 0. */
+  private long[] pageAddresses = {};
+
+  private final long[] slots = new long[PREFETCHED_KEY_COUNT];
   private final Slice label = new Slice();
   private final Slice key = new Slice();
   private final Slice id = new Slice();
 
   /** By symbol: the size of the label's field, or 0 if this cursor has not seen it. */
-  private final int[] labelFieldSizes = new int[LabelTable.INLINE_SYMBOL];
+  private final int[] labelFieldSizes = new int[1 << Byte.SIZE];
 
   // Of the current id.
   private int keyLength;
@@ -55,7 +56,7 @@ public final class DictionaryCursor {
 
   public DictionaryCursor(VertexDictionary dictionary) {
     this.dictionary = dictionary;
-    slotPages = new long[dictionary.shards.length][0];
+    shardBits = dictionary.getShardBits();
   }
 
   /** Removes a reference that no reader can use any more. Needs an entered guard. */
@@ -74,17 +75,33 @@ public final class DictionaryCursor {
 
   /** Loads the slots of {@code vertices}, in parallel. Skips negative ids. */
   public void prefetchKeys(int[] vertices, int start, int end) {
-    for (int position = start; position < end; ) {
-      int count = 0;
-      for (; position < end && count < lines.length; position++) {
-        if (vertices[position] >= 0) {
-          long slot = getSlotAddress(vertices[position]);
-          lines[count++] = slot;
-          lines[count++] = slot + KeySlots.SLOT_BYTES - 1;
-        }
-      }
-      loadedSum += NativeBytes.loadAddresses(lines, count);
+    for (int position = start; position < end; position += slots.length) {
+      loadSlots(vertices, position, Math.min(end - position, slots.length), slots);
     }
+  }
+
+  /**
+   * Stores the addresses of {@code count} stored ids from {@code start} on, or 0 for a negative id,
+   * and loads them in parallel. A long id is elsewhere, and its slot has no valid symbol.
+   */
+  public void loadSlots(int[] vertices, int start, int count, long[] addresses) {
+    int sum = 0;
+    for (int item = 0; item < count; item++) {
+      int vertex = vertices[start + item];
+      addresses[item] = vertex < 0 ? 0 : getSlotAddress(vertex);
+    }
+    for (int item = 0; item < count; item++) {
+      long slot = addresses[item];
+      if (slot != 0) {
+        sum += UnsafeApi.getByte(slot) + UnsafeApi.getByte(slot + KeySlots.INLINE_BYTES - 1);
+      }
+    }
+    loadedSum += sum;
+  }
+
+  /** Returns the size of a label's field, or 0 unless {@link #moveTo} has seen that symbol. */
+  public int findLabelFieldSize(int symbol) {
+    return labelFieldSizes[symbol];
   }
 
   public Slice getLabel(int vertex) {
@@ -112,7 +129,7 @@ public final class DictionaryCursor {
   public int moveTo(int vertex) {
     readStoredId(vertex);
     int symbol = getSymbol();
-    int labelFieldSize = symbol == LabelTable.INLINE_SYMBOL ? 0 : labelFieldSizes[symbol];
+    int labelFieldSize = labelFieldSizes[symbol];
     keyLength = KeyCodec.getLength(storedId.array(), getKeyOffset());
     headerCode =
         symbol == LabelTable.INLINE_SYMBOL ? NO_HEADER_CODE : keyLength << Byte.SIZE | symbol;
@@ -168,14 +185,24 @@ public final class DictionaryCursor {
   }
 
   private long getSlotAddress(int vertex) {
-    int shard = dictionary.getShard(vertex);
-    int index = dictionary.getIndex(vertex);
-    long[] pages = slotPages[shard];
-    if (!KeySlots.containsIndex(pages, index)) {
-      pages = dictionary.shards[shard].slots.pages.getPages();
-      slotPages[shard] = pages;
+    int shard = vertex & ((1 << shardBits) - 1);
+    int index = vertex >>> shardBits;
+    int page = index / KeySlots.SLOTS_PER_PAGE;
+    int item = page << shardBits | shard;
+    long[] addresses = pageAddresses;
+    long address = item < addresses.length ? addresses[item] : 0;
+    return (address != 0 ? address : findPage(shard, page))
+        + (long) (index - page * KeySlots.SLOTS_PER_PAGE) * KeySlots.SLOT_BYTES;
+  }
+
+  /** Pages never move. */
+  private long findPage(int shard, int page) {
+    if (page << shardBits >= pageAddresses.length) {
+      pageAddresses = Arrays.copyOf(pageAddresses, (page + page / 4 + 1) << shardBits);
     }
-    return KeySlots.getAddress(pages, index);
+    long address = dictionary.shards[shard].slots.pages.getPages()[page];
+    pageAddresses[page << shardBits | shard] = address;
+    return address;
   }
 
   /** Leaves the size of {@link #storedId} undefined. */

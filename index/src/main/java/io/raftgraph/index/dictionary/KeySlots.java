@@ -29,7 +29,7 @@ final class KeySlots {
 
   static final int SLOT_BYTES = INLINE_BYTES + Integer.BYTES;
 
-  private static final int SLOTS_PER_PAGE = PageTable.PAGE_BYTES / SLOT_BYTES;
+  static final int SLOTS_PER_PAGE = PageTable.PAGE_BYTES / SLOT_BYTES;
   private static final byte OVERFLOW_MARKER = (byte) 0xFF;
   private static final int LENGTH_OFFSET = Integer.BYTES;
   private static final int REFERENCE_OFFSET = Long.BYTES;
@@ -50,15 +50,7 @@ final class KeySlots {
   }
 
   long getAddress(int index) {
-    return getAddress(pages.getPages(), index);
-  }
-
-  static boolean containsIndex(long[] pageAddresses, int index) {
-    return index / SLOTS_PER_PAGE < pageAddresses.length;
-  }
-
-  static long getAddress(long[] pageAddresses, int index) {
-    return pageAddresses[index / SLOTS_PER_PAGE] + (long) (index % SLOTS_PER_PAGE) * SLOT_BYTES;
+    return pages.getPages()[index / SLOTS_PER_PAGE] + (long) (index % SLOTS_PER_PAGE) * SLOT_BYTES;
   }
 
   long getCountAddress(int index) {

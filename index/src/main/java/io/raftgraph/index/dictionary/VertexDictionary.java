@@ -40,6 +40,11 @@ public final class VertexDictionary {
     Arrays.setAll(shards, _ -> new DictionaryShard(account, maxShardVertexCount, this::retire));
   }
 
+  /** Returns the number of low bits of an id that are its shard. */
+  public int getShardBits() {
+    return shardBits;
+  }
+
   public int getShard(int vertex) {
     return vertex & ((1 << shardBits) - 1);
   }

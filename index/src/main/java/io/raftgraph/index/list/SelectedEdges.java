@@ -45,7 +45,16 @@ public final class SelectedEdges {
     tags[size++] = tag;
   }
 
-  public void copyEdge(int edge, int targetEdge) {
+  /** Of the at most 64 edges from {@code start} on, keeps those whose bit is in {@code mask}. */
+  public void retainEdges(int start, long mask) {
+    int target = start;
+    for (long bits = mask; bits != 0; bits &= bits - 1) {
+      copyEdge(start + Long.numberOfTrailingZeros(bits), target++);
+    }
+    size = target;
+  }
+
+  private void copyEdge(int edge, int targetEdge) {
     neighbors[targetEdge] = neighbors[edge];
     timestampsMs[targetEdge] = timestampsMs[edge];
     positions[targetEdge] = positions[edge];

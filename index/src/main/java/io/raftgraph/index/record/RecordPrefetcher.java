@@ -3,23 +3,19 @@ package io.raftgraph.index.record;
 import io.raftgraph.index.list.ListFormat;
 import io.raftgraph.index.memory.NativeBytes;
 import io.raftgraph.index.memory.References;
-import org.agrona.UnsafeApi;
 
 /**
- * Loads the cache lines of a batch of vertices, one level of indirection at a time. Each level is a
- * loop of only loads, so that the processor overlaps their misses. It ignores vertices that have
- * just changed. Reusable, by a reader whose guard is entered.
+ * Loads the newest edges of a batch of lists, one level of indirection at a time. Each level is a
+ * loop of only loads, so that the processor overlaps their misses. Reusable, by a reader whose
+ * guard is entered.
  */
 public final class RecordPrefetcher {
   public static final int BATCH_SIZE = 64;
 
-  /** A record's directory and a short row. */
-  private static final int ROW_BYTES = 32;
-
   /** A leaf's header and the rows of a step with a small limit. */
   private static final int LEAF_BYTES = 3 * NativeBytes.CACHE_LINE_BYTES;
 
-  /** The addresses of the heads, and then the references of one level. */
+  /** The records, and then the references of one level. */
   private final long[] items = new long[BATCH_SIZE];
 
   private final int[] heights = new int[BATCH_SIZE];
@@ -32,25 +28,12 @@ public final class RecordPrefetcher {
   @SuppressWarnings("UnusedVariable")
   private int loadedSum;
 
-  /** Adds one of at most {@link #BATCH_SIZE} vertices. */
-  public void addVertex(long[] headPages, int index) {
-    long address = RecordTable.findHeadAddress(headPages, index);
-    if (address != 0) {
-      items[itemCount++] = address;
-    }
-  }
-
-  /** Ends the batch. */
-  public void loadRows() {
-    loadRecords();
-    itemCount = 0;
-  }
-
-  /** Loads the newest edges of a list of each vertex, and ends the batch. */
-  public void loadLists(int sectionId) {
-    loadRecords();
+  /** Loads a list of each of {@code vertexCount} vertices, at most {@link #BATCH_SIZE}. */
+  public void loadLists(
+      PinnedRecords records, int[] vertices, int start, int vertexCount, int sectionId) {
+    records.loadRecords(vertices, start, vertexCount, items);
     int count = 0;
-    for (int item = 0; item < itemCount; item++) {
+    for (int item = 0; item < vertexCount; item++) {
       int index = VertexRecords.searchSection(items[item], sectionId);
       if (index >= 0) {
         long list = VertexRecords.getSectionAddress(items[item], index);
@@ -71,27 +54,6 @@ public final class RecordPrefetcher {
     while (itemCount > 0) {
       loadTreeLevel();
     }
-  }
-
-  private void loadRecords() {
-    long[] batch = items;
-    int count = itemCount;
-    for (int item = 0; item < count; item++) {
-      batch[item] = UnsafeApi.getLongAcquire(null, batch[item]);
-    }
-    int recordCount = 0;
-    for (int item = 0; item < count; item++) {
-      long head = batch[item];
-      batch[recordCount] = head;
-      recordCount += head != References.NULL && !RecordTable.isNode(head) ? 1 : 0;
-    }
-    int sum = 0;
-    for (int item = 0; item < recordCount; item++) {
-      long address = References.getAddress(batch[item]);
-      sum += UnsafeApi.getByte(address) + UnsafeApi.getByte(address + ROW_BYTES - 1);
-    }
-    loadedSum += sum;
-    itemCount = recordCount;
   }
 
   /** Loads the nodes in {@link #items}, and replaces each inner one by its first child. */

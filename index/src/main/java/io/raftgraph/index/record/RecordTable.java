@@ -55,17 +55,17 @@ public final class RecordTable {
     this.vertexReleaser = vertexReleaser;
   }
 
-  /** Returns the address of a head, or 0 if {@code headPages} end before it. */
-  public static long findHeadAddress(long[] headPages, int index) {
-    return index / WORDS_PER_PAGE < headPages.length
-        ? PageTable.getWordAddress(headPages, index)
-        : 0;
-  }
-
   /** Returns the record of the vertex {@code index} in {@code readVersion}, or NULL. */
   public static long findRecord(long[] headPages, int index, long readVersion) {
     long headAddress = findHeadAddress(headPages, index);
-    long head = headAddress == 0 ? NULL : UnsafeApi.getLongAcquire(null, headAddress);
+    return headAddress == 0
+        ? NULL
+        : resolveHead(UnsafeApi.getLongAcquire(null, headAddress), readVersion);
+  }
+
+  /** Returns the record that {@code newestHead} has in {@code readVersion}, or NULL. */
+  static long resolveHead(long newestHead, long readVersion) {
+    long head = newestHead;
     while (isNode(head)) {
       long node = References.getAddress(head);
       if (UnsafeApi.getLong(node + VERSION_OFFSET) <= readVersion) {
@@ -174,6 +174,13 @@ public final class RecordTable {
 
   static boolean isNode(long head) {
     return (head & NODE_TAG) != 0;
+  }
+
+  /** Returns the address of a head, or 0 if {@code headPages} end before it. */
+  private static long findHeadAddress(long[] headPages, int index) {
+    return index / WORDS_PER_PAGE < headPages.length
+        ? PageTable.getWordAddress(headPages, index)
+        : 0;
   }
 
   private static long readNodeWord(long node, int offset) {

@@ -1,6 +1,6 @@
 package io.raftgraph.index.result;
 
-import static io.raftgraph.protocol.compact.CompactFormat.KIND_HEX;
+import static io.raftgraph.protocol.compact.CompactFormat.KIND_NONE;
 import static io.raftgraph.protocol.compact.CompactFormat.KIND_SHIFT;
 import static io.raftgraph.protocol.compact.CompactFormat.KIND_UUID;
 import static io.raftgraph.protocol.compact.CompactFormat.LITERAL_COUNT_MASK;
@@ -19,18 +19,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * Writes one message at a time in the {@link CompactFormat}, without its plain form and without a
  * search. The caller appends plain bytes to {@link #getLiterals}, and names the parts that may have
- * occurred before. Until it names one while this is enabled, the buffer is the plain message.
+ * occurred before. Until it is first enabled, the buffer is the plain message.
+ *
+ * <p>Loops use the methods that take and return the end of the content, after {@link
+ * #beginSequences}. They then truncate the literals to that end.
  */
 public final class CompactWriter {
-  private static final int SLOT_BITS = 6;
+  private static final int SLOT_BITS = 7;
   private static final int WORDS_PER_SLOT = 3;
   private static final long HASH_FACTOR = 0x9E3779B97F4A7C15L;
-  private static final long DIGIT_MASK = 0x0F0F0F0F0F0F0F0FL;
 
-  /** The token, the length of the literals, a match, and room for writing whole words. */
-  private static final int MAX_OVERHEAD_BYTES = 3 * Long.BYTES;
-
-  private static final int NO_TOKEN = -1;
+  /** The count of the literals, a match, an identifier and the next token, in whole words. */
+  private static final int MAX_SEQUENCE_BYTES = 4 * Long.BYTES;
 
   private final WireWriter output;
 
@@ -40,13 +40,14 @@ public final class CompactWriter {
   /** Positions rise across messages, so that the parts of earlier ones are too distant to match. */
   private long startPosition = MAX_DISTANCE + 1;
 
-  /** What turns the offset of a literal after the last sequence into its position. */
+  /** What turns the offset of a literal of the open sequence into its position. */
   private long positionDelta = startPosition;
 
+  /** The offset after the open sequence's unwritten token, or 0 while the message is plain. */
   private int literalStart;
 
-  /** The offset of the last sequence's token if it has no identifier yet. */
-  private int tokenOffset = NO_TOKEN;
+  /** The offset of the previous sequence's token, or -1 if that cannot take an identifier. */
+  private int previousToken = -1;
 
   /** The distance times 256 plus the length. */
   private int previousMatch;
@@ -59,21 +60,24 @@ public final class CompactWriter {
 
   /** Starts the next message, and disables this writer. */
   public void clear() {
-    startPosition = getPosition() + MAX_DISTANCE + 1;
+    startPosition = positionDelta + output.size() + MAX_DISTANCE + 1;
     positionDelta = startPosition;
     output.clear();
     literalStart = 0;
-    tokenOffset = NO_TOKEN;
+    previousToken = -1;
     previousMatch = 0;
     isEnabled = false;
   }
 
   /**
-   * While disabled, all bytes are literals. Only the literals since it was last enabled keep their
-   * offsets, so a delimited field of {@link WireWriter} can be open only while it is disabled.
+   * While disabled, all bytes are literals, and keep their offsets. A delimited field of {@link
+   * WireWriter} can therefore be open only then.
    */
   public void setEnabled(boolean enabled) {
     isEnabled = enabled;
+    if (enabled && literalStart == 0) {
+      insertFirstToken();
+    }
   }
 
   public WireWriter getLiterals() {
@@ -81,7 +85,7 @@ public final class CompactWriter {
   }
 
   public int getDecodedLength() {
-    return (int) (getPosition() - startPosition);
+    return (int) (positionDelta + output.size() - startPosition);
   }
 
   /**
@@ -91,40 +95,31 @@ public final class CompactWriter {
    * @param descriptor together with {@code value}, determines the bytes within this message
    */
   public boolean tryRepeatPart(long descriptor, long value, int length) {
-    if (!isEnabled || length > MAX_MATCH_LENGTH) {
-      return false;
+    WireWriter literals = output;
+    int end = literals.size();
+    int distance = isEnabled && length <= MAX_MATCH_LENGTH ? findPart(end, descriptor, value) : 0;
+    if (distance != 0) {
+      literals.reserve(MAX_SEQUENCE_BYTES);
+      literals.truncate(endSequence(literals.array(), end, length, distance));
     }
-    long hash = (descriptor * HASH_FACTOR + value) * HASH_FACTOR;
-    int slot = WORDS_PER_SLOT * (int) (hash >>> (Long.SIZE - SLOT_BITS));
-    long[] table = parts;
-    long position = getPosition();
-    long distance = position - table[slot + 2];
-    table[slot + 2] = position;
-    if (table[slot] != descriptor || table[slot + 1] != value || distance > MAX_DISTANCE) {
-      table[slot] = descriptor;
-      table[slot + 1] = value;
-      return false;
-    }
-    endSequence((int) distance << Byte.SIZE | length);
-    return true;
+    return distance != 0;
   }
 
-  /** Appends the text of the key that {@link KeyCodec} has stored at {@code offset}. */
-  public void writeKey(byte[] array, int offset) {
-    int header = array[offset];
-    if (isEnabled && header == KeyCodec.UUID_HEADER) {
-      long first = packUuidHalf(ShortRanges.getLong(array, offset + 1));
-      long second = packUuidHalf(ShortRanges.getLong(array, offset + 1 + Long.BYTES));
-      int start = reserveIdentifier(KIND_UUID, 2 * Long.BYTES);
-      ShortRanges.setLong(output.array(), start, first);
-      ShortRanges.setLong(output.array(), start + Long.BYTES, second);
-    } else if (isEnabled && header == KeyCodec.HEXADECIMAL_WORD_HEADER) {
-      long packed = interleaveDigits(ShortRanges.getLong(array, offset + 1));
-      int start = reserveIdentifier(KIND_HEX, Long.BYTES);
-      ShortRanges.setLong(output.array(), start, packed);
-    } else {
-      KeyCodec.writeKey(array, offset, output);
+  /** Appends the text of a key of {@link KeyCodec}, which two words follow in {@code source}. */
+  public void writeKey(byte[] source, int offset) {
+    int kind = isEnabled ? PackedKeys.getKind(source[offset]) : KIND_NONE;
+    if (kind == KIND_NONE) {
+      KeyCodec.writeKey(source, offset, output);
+      return;
     }
+    int end = output.reserve(MAX_SEQUENCE_BYTES);
+    byte[] array = output.array();
+    if (previousToken < 0 || end > literalStart) {
+      end = endSequence(array, end, 0, 0);
+    }
+    long first = ShortRanges.getLong(source, offset + 1);
+    long second = ShortRanges.getLong(source, offset + 1 + Long.BYTES);
+    output.truncate(appendIdentifier(array, end, kind, first, second));
   }
 
   /** Ends the message. Returns null if {@link #getLiterals} has all of it as plain bytes. */
@@ -132,69 +127,86 @@ public final class CompactWriter {
     if (literalStart == 0) {
       return null;
     }
-    endSequence(0);
-    return new CompactMessage(output.array(), output.size(), getDecodedLength());
+    int end = output.reserve(MAX_SEQUENCE_BYTES);
+    output.truncate(endSequence(output.array(), end, 0, 0));
+    return new CompactMessage(output.array(), output.size() - 1, getDecodedLength());
   }
 
-  private long getPosition() {
-    return positionDelta + output.size();
+  /** Returns the array, with room for {@code byteCount} more bytes. This must be enabled. */
+  public byte[] beginSequences(int byteCount) {
+    output.truncate(output.reserve(byteCount + MAX_SEQUENCE_BYTES));
+    return output.array();
   }
 
-  /** A stored UUID has the earlier digit of each byte in the high bits. */
-  private static long packUuidHalf(long bytes) {
-    return interleaveDigits((bytes & DIGIT_MASK) << 4 | (bytes >>> 4 & DIGIT_MASK));
-  }
-
-  /** Moves the first 8 of 16 digits to the low bits of the bytes, and the others to the high. */
-  private static long interleaveDigits(long digits) {
-    return Long.expand(digits, DIGIT_MASK) | Long.expand(digits >>> Integer.SIZE, ~DIGIT_MASK);
-  }
-
-  /** Returns the offset of the identifier's {@code byteCount} bytes. */
-  private int reserveIdentifier(int kind, int byteCount) {
-    if (tokenOffset == NO_TOKEN || output.size() > literalStart) {
-      endSequence(0);
+  /** Records that a part begins at {@code end}. Returns the distance to its last start, or 0. */
+  public int findPart(int end, long descriptor, long value) {
+    long hash = (descriptor * HASH_FACTOR + value) * HASH_FACTOR;
+    int slot = WORDS_PER_SLOT * (int) (hash >>> (Long.SIZE - SLOT_BITS));
+    long[] table = parts;
+    long position = positionDelta + end;
+    long distance = position - table[slot + 2];
+    table[slot + 2] = position;
+    if (table[slot] == descriptor && table[slot + 1] == value && distance <= MAX_DISTANCE) {
+      return (int) distance;
     }
-    int start = output.reserve(byteCount);
-    output.array()[tokenOffset] |= (byte) (kind << KIND_SHIFT);
-    tokenOffset = NO_TOKEN;
-    literalStart = start + byteCount;
-    positionDelta += CompactFormat.getTextLength(kind) - byteCount;
-    return start;
+    table[slot] = descriptor;
+    table[slot + 1] = value;
+    return 0;
   }
 
-  /** Inserts a token before the pending literals, and appends {@code match}, which may be 0. */
-  private void endSequence(int match) {
-    int start = literalStart;
-    int literalEnd = output.reserve(MAX_OVERHEAD_BYTES);
-    int literalCount = literalEnd - start;
-    byte[] array = output.array();
-    int end = literalEnd + 1;
-    if (literalCount <= Long.BYTES) {
-      ShortRanges.setLong(array, start + 1, ShortRanges.getLong(array, start));
-    } else {
-      end += moveLongLiterals(array, start, literalCount);
-    }
-    boolean repeatsMatch = match == previousMatch;
-    array[start] =
-        (byte) ((repeatsMatch ? REPEATS_MATCH : 0) | Math.min(literalCount, LITERAL_COUNT_MASK));
-    ShortRanges.setLong(array, end, match);
-    end += repeatsMatch ? 0 : 3;
-    output.truncate(end);
-    positionDelta += (match & MAX_MATCH_LENGTH) - (end - literalEnd);
+  /** Ends the literals with a match, whose length and distance may be 0, and returns the end. */
+  public int endSequence(byte[] array, int end, int length, int distance) {
+    int token = literalStart - 1;
+    int literalCount = end - literalStart;
+    int offset = literalCount < LITERAL_COUNT_MASK ? end : insertLiteralCount(array, literalCount);
+    int match = distance << Byte.SIZE | length;
+    // Without a branch, which the distances of a few alternating shapes would mispredict.
+    int repeatsMatch = ((match ^ previousMatch) - 1) >> (Integer.SIZE - 1);
+    array[token] =
+        (byte) ((repeatsMatch & REPEATS_MATCH) | Math.min(literalCount, LITERAL_COUNT_MASK));
+    ShortRanges.setLong(array, offset, match);
+    offset += 4 - (repeatsMatch & 3);
+    positionDelta += length - (offset - end);
     previousMatch = match;
-    tokenOffset = start;
-    literalStart = end;
+    previousToken = token;
+    literalStart = offset;
+    return offset;
   }
 
-  /** Makes room for the token, and returns the size of the count that follows it. */
-  private static int moveLongLiterals(byte[] array, int start, int literalCount) {
-    int excessCount = literalCount - LITERAL_COUNT_MASK;
-    int countBytes = excessCount < 0 ? 0 : CodedOutputStream.computeUInt32SizeNoTag(excessCount);
-    System.arraycopy(array, start, array, start + 1 + countBytes, literalCount);
-    if (countBytes > 0) {
-      WireWriter.setVarint(array, start + 1, excessCount);
+  /**
+   * Adds a key to the sequence that has just ended, and returns the end.
+   *
+   * @param first with {@code second}, the words after the header of the stored key
+   */
+  public int appendIdentifier(byte[] array, int end, int kind, long first, long second) {
+    array[previousToken] |= (byte) (kind << KIND_SHIFT);
+    previousToken = -1;
+    int byteCount = Long.BYTES;
+    if (kind == KIND_UUID) {
+      ShortRanges.setLong(array, end - 1 + Long.BYTES, PackedKeys.convertUuidHalf(second));
+      ShortRanges.setLong(array, end - 1, PackedKeys.convertUuidHalf(first));
+      byteCount += Long.BYTES;
+    } else {
+      ShortRanges.setLong(array, end - 1, PackedKeys.convertDigits(first));
     }
-    return countBytes;
+    positionDelta += CompactFormat.getTextLength(kind) - byteCount;
+    literalStart = end + byteCount;
+    return end + byteCount;
+  }
+
+  private void insertFirstToken() {
+    int literalCount = output.reserve(1);
+    System.arraycopy(output.array(), 0, output.array(), 1, literalCount);
+    literalStart = 1;
+    positionDelta--;
+  }
+
+  /** Returns the new end of the literals. */
+  private int insertLiteralCount(byte[] array, int literalCount) {
+    int excessCount = literalCount - LITERAL_COUNT_MASK;
+    int start = literalStart + CodedOutputStream.computeUInt32SizeNoTag(excessCount);
+    System.arraycopy(array, literalStart, array, start, literalCount);
+    WireWriter.setVarint(array, literalStart, excessCount);
+    return start + literalCount;
   }
 }

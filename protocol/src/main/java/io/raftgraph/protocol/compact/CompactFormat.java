@@ -26,7 +26,7 @@ public final class CompactFormat {
   public static final int MAX_MATCH_LENGTH = 255;
   public static final int MAX_DISTANCE = 65_535;
 
-  static final int KIND_NONE = 0;
+  public static final int KIND_NONE = 0;
 
   /** A lowercase UUID in its usual text form, packed into 16 bytes. */
   public static final int KIND_UUID = 1;

@@ -7,14 +7,17 @@ import com.google.protobuf.Parser;
 import com.google.protobuf.TextFormat;
 import io.raftgraph.client.Mutations;
 import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.v1.Edge;
 import io.raftgraph.protocol.v1.FindPathsRequest;
 import io.raftgraph.protocol.v1.FindPathsResponse;
 import io.raftgraph.protocol.v1.GetRequest;
 import io.raftgraph.protocol.v1.GetResponse;
 import io.raftgraph.protocol.v1.Mutation;
+import io.raftgraph.protocol.v1.Property;
 import io.raftgraph.protocol.v1.PutEdge;
 import io.raftgraph.protocol.v1.PutVertex;
 import io.raftgraph.protocol.v1.Schema;
+import io.raftgraph.protocol.v1.Step;
 import io.raftgraph.protocol.v1.SubgraphResponse;
 import io.raftgraph.protocol.v1.TraverseRequest;
 import io.raftgraph.protocol.v1.TraverseResponse;
@@ -23,8 +26,13 @@ import io.raftgraph.testing.simulation.BlockingCluster;
 import io.raftgraph.testing.simulation.IndexedCluster;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Random;
+import java.util.UUID;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -126,6 +134,90 @@ final class IndexAgreementTest {
     assertThat(indexAnswerCount).isGreaterThan(readCount * 3 / 4);
   }
 
+  /** The index writes these results as copies of earlier elements, with packed keys. */
+  @Test
+  void bothPathsAgreeOnLargeResultsWithKeysOfEveryForm() {
+    RandomRequests random = new RandomRequests(2, true);
+    Random values = new Random(2);
+    VertexId hub = VertexId.newBuilder().setLabel("account").setKey(new UUID(1, 2) + "").build();
+    try (IndexedCluster indexed = new IndexedCluster(Map.of("query.forward_to_index", "false"))) {
+      indexed.applySchema(IndexSchemas.COMPLETE);
+      indexed.awaitReady();
+      for (int batch = 0; batch < 8; batch++) {
+        List<Mutation> puts = new ArrayList<>();
+        for (int index = 0; index < 100; index++) {
+          VertexId neighbor =
+              random.chooseOne(RandomRequests.VERTICES).toBuilder()
+                  .setKey(createKey(values))
+                  .build();
+          PutVertex.Builder row =
+              PutVertex.newBuilder()
+                  .setVertex(neighbor)
+                  .addAllProperties(varyValues(random.createVertexProperties(), values));
+          puts.add(Mutation.newBuilder().setPutVertex(row).build());
+          boolean isIncoming = random.chooseOneIn(3);
+          GetRequest.EdgeId.Builder id =
+              random.createEdgeId().toBuilder()
+                  .setSource(isIncoming ? neighbor : hub)
+                  .setTarget(isIncoming ? hub : neighbor);
+          random.runOneIn(2, () -> id.setKey(createKey(values)));
+          Mutation.Builder put = createPut(id.build(), random).toBuilder();
+          put.getPutEdgeBuilder()
+              .clearProperties()
+              .addAllProperties(varyValues(random.createProperties(), values));
+          puts.add(put.build());
+        }
+        indexed.cluster.write(puts);
+      }
+      for (int read = 0; read < 150; read++) {
+        Step.Builder step = random.createNestedStep().setLimit(random.chooseInteger(1, 500));
+        random.runOneIn(2, () -> step.setVertexFilter(random.createFilter()));
+        TraverseRequest.Builder traversal =
+            TraverseRequest.newBuilder().addStart(hub).addSteps(step);
+        if (random.chooseOneIn(3)) {
+          traversal
+              .setResult(TraverseRequest.Result.EDGES)
+              .addAllEdgeProperties(random.choosePropertyNames());
+        } else {
+          traversal.addAllVertexProperties(random.choosePropertyNames());
+        }
+        compareResponses(indexed.cluster, traversal.build(), TraverseResponse.parser());
+      }
+    }
+    assertThat(indexAnswerCount).isGreaterThan(readCount / 2);
+  }
+
+  @Test
+  void indexWithoutWholeEdgesReturnsOnlyTheirIdentities() {
+    RandomRequests random = new RandomRequests(3, true);
+    try (IndexedCluster indexed = new IndexedCluster(Map.of("query.forward_to_index", "false"))) {
+      writeElements(indexed.cluster, random);
+      indexed.applySchema(IndexSchemas.PARTIAL);
+      indexed.awaitReady();
+      TraverseRequest request =
+          TraverseRequest.newBuilder()
+              .addAllStart(RandomRequests.VERTICES)
+              .addSteps(Step.newBuilder().addLabels("transfer"))
+              .setResult(TraverseRequest.Result.EDGES)
+              .addAllResponseFields(List.of("edges.source", "edges.target.key", "edges.key"))
+              .build();
+      Function<TraverseRequest, TraverseResponse> indexNode =
+          sent -> indexed.cluster.call(IndexedCluster.INDEX_NODE, sent, TraverseResponse.parser());
+
+      TraverseResponse response = indexNode.apply(request);
+
+      assertThat(response.getAnsweredByIndex()).isTrue();
+      assertThat(listIdentities(response))
+          .isNotEmpty()
+          .isEqualTo(
+              listIdentities(indexed.cluster.call(SHARD_NODE, request, TraverseResponse.parser())));
+      for (String path : List.of("edges", "edges.version", "edges.properties.name")) {
+        TraverseRequest widerRequest = request.toBuilder().addResponseFields(path).build();
+        assertThat(indexNode.apply(widerRequest).getAnsweredByIndex()).as(path).isFalse();
+      }
+    }
+  }
+
   @ParameterizedTest(name = "seed {0}, {1}, slices of {2} edges")
   @MethodSource("listCases")
   void bothPathsAgreeAtTheLimitOfTheEdgeBudget(long seed, Schema schema, int sliceEdgeCount) {
@@ -163,6 +255,39 @@ final class IndexAgreementTest {
     for (long budget = Math.max(1, examinedCount - 1); budget <= examinedCount; budget++) {
       compareResponses(cluster, request.toBuilder().setField(budgetField, budget).build(), parser);
     }
+  }
+
+  private static List<Edge> listIdentities(TraverseResponse response) {
+    return response.getEdgesList().stream()
+        .map(edge -> edge.toBuilder().clearProperties().clearVersion().build())
+        .toList();
+  }
+
+  private static String createKey(Random random) {
+    String uuid = new UUID(random.nextLong(), random.nextLong()).toString();
+    return switch (random.nextInt(10)) {
+      case 0, 1 -> HexFormat.of().toHexDigits(random.nextLong());
+      case 2 -> uuid.toUpperCase(Locale.ROOT);
+      case 3 -> "k".repeat(random.nextInt(150)) + uuid;
+      case 4 -> uuid.substring(random.nextInt(20));
+      default -> uuid;
+    };
+  }
+
+  /** Gives some integers and strings a random encoded size. */
+  private static List<Property> varyValues(List<Property> properties, Random random) {
+    List<Property> varied = new ArrayList<>();
+    for (Property property : properties) {
+      Property.Builder builder = property.toBuilder();
+      if (property.hasIntegerValue() && random.nextInt(3) == 0) {
+        builder.setIntegerValue(random.nextLong() >> random.nextInt(Long.SIZE));
+      } else if (property.hasStringValue() && random.nextInt(3) == 0) {
+        builder.setStringValue(
+            "v".repeat(random.nextInt(1 << random.nextInt(9))) + random.nextInt(3));
+      }
+      varied.add(builder.build());
+    }
+    return varied;
   }
 
   private static Mutation createPut(GetRequest.EdgeId id, RandomRequests random) {

@@ -1,5 +1,6 @@
 package io.raftgraph.engine.query.execution;
 
+import io.raftgraph.graph.store.Varints;
 import io.raftgraph.protocol.v1.ShardRead;
 import io.raftgraph.protocol.v1.TraverseResponse;
 import io.raftgraph.protocol.wire.WireWriter;
@@ -24,8 +25,8 @@ public final class ShardReadReport {
   public static void writeField(
       int shard, long appliedIndex, long lagEntries, long lagMs, WireWriter response) {
     int start = response.beginDelimitedField(TraverseResponse.SHARDS_FIELD_NUMBER);
-    response.writeVarintField(ShardRead.SHARD_FIELD_NUMBER, shard);
-    response.writeVarintField(ShardRead.APPLIED_INDEX_FIELD_NUMBER, appliedIndex);
+    Varints.writeLongField(response, ShardRead.SHARD_FIELD_NUMBER, shard);
+    Varints.writeLongField(response, ShardRead.APPLIED_INDEX_FIELD_NUMBER, appliedIndex);
     if (lagEntries != 0 || lagMs != 0) {
       response.writeVarintField(ShardRead.LAG_ENTRIES_FIELD_NUMBER, lagEntries);
       response.writeVarintField(ShardRead.LAG_MS_FIELD_NUMBER, lagMs);

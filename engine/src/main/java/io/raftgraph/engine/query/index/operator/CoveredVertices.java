@@ -2,6 +2,7 @@ package io.raftgraph.engine.query.index.operator;
 
 import static java.util.Objects.requireNonNull;
 
+import io.raftgraph.engine.index.IndexCoverage;
 import io.raftgraph.engine.query.buffer.SliceTable;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.store.VertexIds;
@@ -74,20 +75,39 @@ public final class CoveredVertices {
    * Throws {@link LaggingShardException} unless the read may see {@code vertex} as it is pinned.
    */
   public void requireCoverage(int vertex) {
-    int shard =
-        vertex >= 0
-            ? reader.getShard(vertex)
-            : ShardRouting.getShard(getUnknownId(vertex).hash64(), shards.getShardCount());
-    if (!shards.touchShard(shard)) {
-      requireVertexCoverage(vertex, shard);
+    if (!shards.touchShard(getShard(vertex))) {
+      requireKeyCoverage(vertex, false);
     }
   }
 
-  private void requireVertexCoverage(int vertex, int shard) {
+  /** Like {@link #requireCoverage}, for only the row. */
+  void requireRowCoverage(int vertex) {
+    if (!shards.touchShard(getShard(vertex))) {
+      requireKeyCoverage(vertex, true);
+    }
+  }
+
+  void requireRowCoverage(int[] batch, int start, int count) {
+    int end = start + count;
+    for (int item = shards.touchCoveredShards(batch, start, end);
+        item < end;
+        item = shards.touchCoveredShards(batch, item + 1, end)) {
+      requireRowCoverage(batch[item]);
+    }
+  }
+
+  private int getShard(int vertex) {
+    return vertex >= 0
+        ? reader.getShard(vertex)
+        : ShardRouting.getShard(getUnknownId(vertex).hash64(), shards.getShardCount());
+  }
+
+  private void requireKeyCoverage(int vertex, boolean readsOnlyRow) {
     writeId(vertex, idBuffer.clear());
     long vertexHash = view.wrap(idBuffer).hash64();
-    if (!shards.coversVertex(shard, vertexHash)) {
-      throw new LaggingShardException(shard, vertexHash);
+    long hash = readsOnlyRow ? IndexCoverage.getRowHash(vertexHash) : vertexHash;
+    if (!shards.coversVertex(getShard(vertex), hash)) {
+      throw new LaggingShardException(getShard(vertex), hash);
     }
   }
 

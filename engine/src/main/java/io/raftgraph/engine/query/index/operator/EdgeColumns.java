@@ -71,7 +71,10 @@ public final class EdgeColumns {
     getDetails(edge).key().writeTo(output);
   }
 
-  /** Appends an {@link Edge} to the response. Its label must have whole edges. */
+  /**
+   * Appends an {@link Edge} to the response. It has a version and all properties only if its label
+   * has whole edges.
+   */
   public void writeEdgeField(int edge, IndexProjection projection, int fieldNumber) {
     projection.selectProperties(getDetails(edge), getLabel(edge));
     encoder.writeEdge(fieldNumber, getOwner(edge), isIncoming(edge), cursor);

@@ -23,6 +23,11 @@ public final class IndexProjection {
     this.listedMasks = labels.stream().mapToInt(label -> label.selectProperties(filter)).toArray();
   }
 
+  /** Returns the bit set of the selected listed properties, by the ordinal of a label. */
+  int[] getListedMasks() {
+    return listedMasks;
+  }
+
   /** Makes {@code element} select the properties of this projection. */
   public void selectProperties(IndexedElement element, IndexedLabel label) {
     element.selectProperties(listedMasks[label.getOrdinal()], nameFilter);

@@ -15,6 +15,7 @@ import io.raftgraph.graph.traversal.TimeWindow;
 import io.raftgraph.index.ElementEncoder;
 import io.raftgraph.index.IndexReader;
 import io.raftgraph.index.IndexedEdgeCursor;
+import io.raftgraph.index.VertexRepeater;
 import io.raftgraph.index.result.CompactWriter;
 import io.raftgraph.protocol.compact.CompactMessage;
 import io.raftgraph.protocol.v1.TraverseResponse;
@@ -41,6 +42,7 @@ public final class IndexSession {
   private final WireWriter response = new WireWriter();
   private final CompactWriter compactResponse = new CompactWriter(response);
   private final ElementEncoder encoder;
+  private final VertexRepeater vertexRepeater;
   private final List<LongTable> tables = new ArrayList<>();
 
   private int[] prefetchedVertices = new int[INITIAL_VERTEX_COUNT];
@@ -55,6 +57,7 @@ public final class IndexSession {
     this.vertices = new CoveredVertices(reader, shards, budget);
     this.rows = new RowReader(reader, layout, vertices, budget);
     this.encoder = new ElementEncoder(reader, compactResponse);
+    this.vertexRepeater = new VertexRepeater(reader, compactResponse);
     this.edges = new EdgeColumns(reader, layout, encoder);
     this.scanner = new StepScanner(this, reader, edges, budget);
   }
@@ -105,6 +108,10 @@ public final class IndexSession {
     return edges;
   }
 
+  public VertexRepeater getVertexRepeater() {
+    return vertexRepeater;
+  }
+
   public ElementEncoder getEncoder() {
     return encoder;
   }
@@ -148,9 +155,9 @@ public final class IndexSession {
     addProfileSample(frontier.size());
     budget.addCost(frontier.size() * step.getOpenCost());
     if (frontier.size() > 1) {
-      int count = collectVertices(frontier);
+      int[] batch = collectVertices(frontier);
       for (IndexStep.EdgeList list : step.lists) {
-        reader.prefetchLists(prefetchedVertices, 0, count, list.label(), list.direction());
+        reader.prefetchLists(batch, 0, frontier.size(), list.label(), list.direction());
       }
     }
     scanner.prepareStep(step);
@@ -182,8 +189,7 @@ public final class IndexSession {
 
   /** Loads the keys of the vertices in {@code table}. */
   public void prefetchKeys(LongTable table) {
-    int count = collectVertices(table);
-    reader.prefetchKeys(prefetchedVertices, 0, count);
+    reader.prefetchKeys(collectVertices(table), 0, table.size());
   }
 
   /**
@@ -216,14 +222,14 @@ public final class IndexSession {
     }
   }
 
-  /** Copies the vertices to {@link #prefetchedVertices}, and counts them. */
-  private int collectVertices(LongTable table) {
+  /** Returns an array that begins with the vertices of {@code table}, until the next call. */
+  public int[] collectVertices(LongTable table) {
     if (table.size() > prefetchedVertices.length) {
       prefetchedVertices = new int[2 * table.size()];
     }
     for (int index = 0; index < table.size(); index++) {
       prefetchedVertices[index] = table.getVertex(index);
     }
-    return table.size();
+    return prefetchedVertices;
   }
 }

@@ -5,7 +5,6 @@ import io.raftgraph.graph.schema.IndexedLabel;
 import io.raftgraph.graph.store.PropertySource;
 import io.raftgraph.graph.traversal.IntegerRange;
 import io.raftgraph.graph.traversal.PropertyFilter;
-import io.raftgraph.index.IndexedVertexCursor;
 import io.raftgraph.protocol.v1.Filter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -22,10 +21,10 @@ public final class RowSelection {
   private final IndexProjection projection;
 
   /** Present if it tells whether {@link #filter} accepts an integer. */
-  private final @Nullable IntegerRange range;
+  final @Nullable IntegerRange range;
 
-  /** By the ordinal of a vertex label: the index of the property of {@link #range}. */
-  private final int[] rangeProperties;
+  /** By the ordinal of a vertex label: the index of the property of {@link #range}, or -1. */
+  final int[] rangeProperties;
 
   private RowSelection(
       RequiredProperties names,
@@ -41,7 +40,7 @@ public final class RowSelection {
     for (IndexedLabel label : layout.getVertexLabels()) {
       areLabelsCovered[label.getOrdinal()] = names.areStored(label);
       rangeProperties[label.getOrdinal()] =
-          range == null ? -1 : label.findProperty(range.property());
+          range == null || !names.areStored(label) ? -1 : label.findProperty(range.property());
       isAnyLabelCovered |= areLabelsCovered[label.getOrdinal()];
     }
     FallbackException.requireCovered(isAnyLabelCovered);
@@ -64,6 +63,11 @@ public final class RowSelection {
     return names.isEmpty() ? null : forNames(names, layout);
   }
 
+  /** Returns the bit set of the returned properties, by the ordinal of a vertex label. */
+  public int[] getListedMasks() {
+    return projection.getListedMasks();
+  }
+
   int getFilterCost() {
     return filter == null ? 0 : filter.getCost();
   }
@@ -74,18 +78,6 @@ public final class RowSelection {
 
   boolean acceptsRow(PropertySource row) {
     return filter == null || filter.matches(row);
-  }
-
-  /** Like {@link #acceptsRow(PropertySource)}, for an existing row with a covered {@code label}. */
-  boolean acceptsRow(IndexedVertexCursor row, IndexedLabel label) {
-    if (range != null) {
-      // The filter also decides on the one integer that stands for all other values.
-      long value = row.getInteger(rangeProperties[label.getOrdinal()], Long.MIN_VALUE);
-      if (value != Long.MIN_VALUE) {
-        return range.contains(value);
-      }
-    }
-    return acceptsRow(row);
   }
 
   IndexProjection getProjection() {

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.raftgraph.engine.index.IndexCoverage;
 import io.raftgraph.engine.query.execution.ShardReadReport;
 import io.raftgraph.graph.store.ShortRanges;
-import io.raftgraph.graph.store.Varints;
 import io.raftgraph.index.IndexReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.Arrays;
@@ -13,8 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The shards that one read has touched. The reads of a batch share a pinned state and their
- * consistency, so each shard's coverage is checked, and its {@link ShardRead} encoded, once per
- * batch.
+ * consistency, so each shard's coverage is checked once per batch.
  */
 final class ShardCoverage {
   private static final byte UNKNOWN = 0;
@@ -23,25 +21,18 @@ final class ShardCoverage {
 
   private final IndexReader reader;
 
-  // By shard, for the batch.
+  /** By shard, for the batch. */
   private final byte[] states;
-  private final int[] fieldOffsets;
-  private final WireWriter fields = new WireWriter();
 
-  // For the read. A shard is touched if its number is that of the read.
-  private final long[] readNumbers;
-  private final int[] touchedShards;
-  private int touchedCount;
-  private long readNumber;
+  /** By shard, for the read: 1 if it is touched. Whole words are read. */
+  private final byte[] touchedFlags;
 
   private @Nullable IndexCoverage coverage;
 
   ShardCoverage(IndexReader reader, int shardCount) {
     this.reader = reader;
     this.states = new byte[shardCount];
-    this.fieldOffsets = new int[shardCount];
-    this.readNumbers = new long[shardCount];
-    this.touchedShards = new int[shardCount + 1];
+    this.touchedFlags = new byte[Math.ceilDiv(shardCount, Long.BYTES) * Long.BYTES];
   }
 
   int getShardCount() {
@@ -51,21 +42,32 @@ final class ShardCoverage {
   void beginBatch(IndexCoverage newCoverage) {
     coverage = newCoverage;
     Arrays.fill(states, UNKNOWN);
-    fields.clear();
   }
 
   void beginRead() {
-    readNumber++;
-    touchedCount = 0;
+    Arrays.fill(touchedFlags, (byte) 0);
   }
 
   /** Adds {@code shard} to the read's, and returns whether all of its vertices are covered. */
   boolean touchShard(int shard) {
-    // Without a branch, which a read of tens of shards would mispredict.
-    touchedShards[touchedCount] = shard;
-    touchedCount += (int) ((readNumbers[shard] - readNumber) >>> (Long.SIZE - 1));
-    readNumbers[shard] = readNumber;
-    return states[shard] == COVERED || (states[shard] == UNKNOWN && checkShard(shard));
+    touchedFlags[shard] = 1;
+    if (states[shard] == UNKNOWN) {
+      states[shard] = requireNonNull(coverage).isCovered(reader, shard) ? COVERED : PARTLY_COVERED;
+    }
+    return states[shard] == COVERED;
+  }
+
+  /**
+   * Touches the shards of {@code vertices} from {@code start} on. Returns the index of the first
+   * that is negative or whose shard is not wholly covered, or {@code end}.
+   */
+  int touchCoveredShards(int[] vertices, int start, int end) {
+    int shardMask = reader.getShardMask();
+    int item = start;
+    while (item < end && vertices[item] >= 0 && touchShard(vertices[item] & shardMask)) {
+      item++;
+    }
+    return item;
   }
 
   boolean coversVertex(int shard, long vertexHash) {
@@ -74,27 +76,21 @@ final class ShardCoverage {
 
   /** Appends the {@code shards} field. Each touched shard must have covered its vertices. */
   void writeShardReads(WireWriter response) {
-    byte[] source = fields.array();
-    for (int index = 0; index < touchedCount; index++) {
-      int start = fieldOffsets[touchedShards[index]];
-      int length = Varints.skipDelimited(source, start + 1) - start;
-      int offset = response.reserve(length);
-      ShortRanges.appendRange(source, start, length, response.array(), offset);
+    IndexCoverage current = requireNonNull(coverage);
+    for (int first = 0; first < touchedFlags.length; first += Long.BYTES) {
+      for (long bits = ShortRanges.getLong(touchedFlags, first); bits != 0; bits &= bits - 1) {
+        int shard = first + Long.numberOfTrailingZeros(bits) / Byte.SIZE;
+        writeShardRead(current, shard, response);
+      }
     }
   }
 
-  private boolean checkShard(int shard) {
-    IndexCoverage current = requireNonNull(coverage);
-    states[shard] = current.isCovered(reader, shard) ? COVERED : PARTLY_COVERED;
-    if (reader.hasPart(shard)) {
-      fieldOffsets[shard] = fields.size();
-      ShardReadReport.writeField(
-          shard,
-          reader.getAppliedIndex(shard),
-          current.getLagEntries(reader, shard),
-          current.getLagMs(reader, shard),
-          fields);
-    }
-    return states[shard] == COVERED;
+  private void writeShardRead(IndexCoverage current, int shard, WireWriter response) {
+    ShardReadReport.writeField(
+        shard,
+        reader.getAppliedIndex(shard),
+        current.getLagEntries(reader, shard),
+        current.getLagMs(reader, shard),
+        response);
   }
 }

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class StepScanner {
   /** The most neighbors whose rows are prefetched together. */
-  private static final int MAX_CANDIDATE_COUNT = 64;
+  private static final int MAX_CANDIDATE_COUNT = Long.SIZE;
 
   private final IndexSession session;
   private final EdgeColumns edges;
@@ -127,15 +127,26 @@ final class StepScanner {
       int missingCount = maxCount - (endEdge - firstEdge);
       int candidateCount = (int) Math.min(2L * missingCount, MAX_CANDIDATE_COUNT);
       hasMore = appendCandidates(step, vertex, candidateCount) == candidateCount;
-      edges.prefetchNeighborRows(endEdge);
-      for (int edge = endEdge; edge < selected.size() && endEdge - firstEdge < maxCount; edge++) {
-        if (acceptsNeighbor(step, edges.getNeighbor(edge))) {
-          selected.copyEdge(edge, endEdge++);
-        }
-      }
-      selected.truncate(endEdge);
+      selected.retainEdges(endEdge, selectNeighbors(step, endEdge, missingCount));
+      endEdge = selected.size();
     }
     return endEdge - firstEdge;
+  }
+
+  /** Returns a bit for each of the first {@code maxCount} matches from {@code firstEdge} on. */
+  private long selectNeighbors(IndexStep step, int firstEdge, int maxCount) {
+    int count = selected.size() - firstEdge;
+    if (step.vertexFilter != null && step.countConditions.isEmpty()) {
+      return session
+          .getRows()
+          .selectVertices(selected.getNeighbors(), firstEdge, count, maxCount, step.vertexFilter);
+    }
+    edges.prefetchNeighborRows(firstEdge);
+    long matches = 0;
+    for (int item = 0; item < count && Long.bitCount(matches) < maxCount; item++) {
+      matches |= (acceptsNeighbor(step, edges.getNeighbor(firstEdge + item)) ? 1L : 0) << item;
+    }
+    return matches;
   }
 
   /**

@@ -8,6 +8,7 @@ import io.raftgraph.engine.query.result.ElementSelector;
 import io.raftgraph.engine.query.result.ResultSelection;
 import io.raftgraph.index.ElementEncoder;
 import io.raftgraph.index.IndexedVertexCursor;
+import io.raftgraph.index.VertexRepeater;
 import io.raftgraph.index.result.CompactWriter;
 import io.raftgraph.protocol.v1.TraverseResponse;
 import io.raftgraph.protocol.v1.Vertex;
@@ -50,6 +51,14 @@ final class ElementWriter {
       @Nullable ResultSelection selection) {
     ElementWriter writer =
         new ElementWriter(session, TraverseResponse.VERTICES_FIELD_NUMBER, selection);
+    if (selection == null && !hasHopCounts) {
+      int[] ids = session.collectVertices(vertices);
+      for (int start = 0; start < vertices.size(); start += VertexRepeater.BATCH_SIZE) {
+        int count = Math.min(vertices.size() - start, VertexRepeater.BATCH_SIZE);
+        writer.writeBatch(ids, start, count, properties);
+      }
+      return;
+    }
     session.prefetchKeys(vertices);
     for (int index = 0; index < vertices.size(); index++) {
       writer.writeVertex(
@@ -83,6 +92,25 @@ final class ElementWriter {
       selector.writeResultCount(response);
       while (selector.getHeldCount() > 0) {
         selector.writeFirstElement(response);
+      }
+    }
+  }
+
+  private void writeBatch(int[] ids, int start, int count, @Nullable RowSelection properties) {
+    VertexRepeater repeater = session.getVertexRepeater();
+    int[] listedMasks = properties == null ? null : properties.getListedMasks();
+    repeater.loadBatch(ids, start, count, properties != null);
+    if (properties != null) {
+      session.getRows().requireRows(ids, start, count);
+    }
+    for (int item = 0; item < count; item++) {
+      beginField(true);
+      int end = repeater.writeVertices(fieldNumber, item, count, listedMasks);
+      endField();
+      session.getBudget().addCost(end - item);
+      item = end;
+      if (item < count) {
+        writeVertex(ids[start + item], properties, ElementEncoder.NO_HOPS);
       }
     }
   }

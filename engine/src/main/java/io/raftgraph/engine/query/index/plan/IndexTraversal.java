@@ -19,10 +19,14 @@ import io.raftgraph.protocol.v1.TraverseRequest;
 import io.raftgraph.protocol.v1.TraverseResponse;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Answers a {@link TraverseRequest}; the counterpart of {@code Traversal} and its results. */
 final class IndexTraversal implements IndexPlan {
+  private static final Pattern IDENTITY_PATH =
+      Pattern.compile("edges\\.((source|target)(\\.\\w+)?|label|key|timestamp_ms)");
+
   private final TraversalPlan plan;
   private final TraverseRequest request;
   private final List<IndexStep> steps = new ArrayList<>();
@@ -45,7 +49,8 @@ final class IndexTraversal implements IndexPlan {
       boolean returnsEdges =
           plan.returnsPaths()
               || (request.getResult() == TraverseRequest.Result.EDGES
-                  && steps.size() == request.getStepsCount());
+                  && steps.size() == request.getStepsCount()
+                  && needsWholeEdges(plan));
       FallbackException.requireCovered(!returnsEdges || compiled.hasWholeEdges());
     }
     this.vertexProperties =
@@ -85,6 +90,15 @@ final class IndexTraversal implements IndexPlan {
               && steps.getLast().getStep().getDirection() == Direction.BOTH;
       writeResult(session, starts, new LastEdges(hop, steps.size()), hops, mayRepeatEdges);
     }
+  }
+
+  /** Returns false if the response has only the identities and timestamps of its edges. */
+  private static boolean needsWholeEdges(TraversalPlan plan) {
+    List<String> paths = plan.request.getResponseFieldsList();
+    return plan.selection != null
+        || paths.isEmpty()
+        || paths.stream()
+            .anyMatch(path -> path.startsWith("edges") && !IDENTITY_PATH.matcher(path).matches());
   }
 
   private void writeResult(
