@@ -19,6 +19,7 @@ record RepairPlan(Manifest.@Nullable SnapshotOffer snapshot, long lastIndex, lon
 
   /**
    * Replicas write a snapshot at different times; one that only the leader has loads the leader.
+   * This applies only if a follower could send something instead.
    */
   private static final int LEADER_BYTE_COST = 4;
 
@@ -38,6 +39,10 @@ record RepairPlan(Manifest.@Nullable SnapshotOffer snapshot, long lastIndex, lon
                 .anyMatch(plan -> plan.snapshot == null);
     long lastIndex =
         manifests.stream().mapToLong(manifest -> manifest.end().index()).max().orElse(0);
+    boolean canSpareLeader =
+        manifests.stream()
+            .anyMatch(
+                manifest -> !manifest.isLeader() && !listPlans(manifest, appliedIndex).isEmpty());
     RepairPlan best = null;
     double bestCost = Double.MAX_VALUE;
     for (Manifest manifest : manifests) {
@@ -46,7 +51,8 @@ record RepairPlan(Manifest.@Nullable SnapshotOffer snapshot, long lastIndex, lon
         // Comparing the cost per entry keeps a source that itself lags from looking cheap.
         double cost =
             (Math.max(plan.logBytes * LOG_BYTE_COST, (double) changeCount * CHANGE_COST)
-                    + plan.getSnapshotBytes() * (manifest.isLeader() ? LEADER_BYTE_COST : 1))
+                    + plan.getSnapshotBytes()
+                        * (manifest.isLeader() && canSpareLeader ? LEADER_BYTE_COST : 1))
                 * (lastIndex - appliedIndex)
                 / (plan.lastIndex - appliedIndex);
         if (cost < bestCost && (plan.snapshot == null || !skipsSnapshots)) {

@@ -31,6 +31,10 @@ final class RepairSession {
   private final Consumer<RepairSession> onFinished;
   private SourceSet sources;
   private long startNs;
+
+  /** Also incremented when the last round ends. */
+  private int currentRound;
+
   private long totalBytes;
   private long earlierRoundBytes;
   private long resumedBytes;
@@ -85,8 +89,9 @@ final class RepairSession {
   }
 
   private void startRound() {
+    int round = ++currentRound;
     ManifestQuery.start(Receiver.of(replica), peers, replica.getAppliedIndex(), this::executePlan)
-        .setLateManifestListener(manifest -> sources.addSource(manifest));
+        .collectLateManifests(manifest -> sources.addSource(manifest), () -> round == currentRound);
   }
 
   private void syncAndStartRound() {
@@ -206,6 +211,7 @@ final class RepairSession {
    * Copied entries bypass the WAL, so Raft may learn of them only after the segments are synced.
    */
   private void syncAndFinish() {
+    currentRound++;
     if (replica.isClosed() || replica.getAppliedIndex() == replica.getRaft().appliedIndex()) {
       completeRepair();
     } else {

@@ -49,6 +49,15 @@ class RepairPlanTest {
   }
 
   @Test
+  void leaderSendsItsSnapshotIfItWouldAlsoSendTheLog() {
+    Manifest leader = createManifest(true, 1000, createPosition(700), createOffer(995));
+    Manifest follower = createManifest(false, 1000, createPosition(700), createOffer(600));
+
+    assertThat(RepairPlan.choose(List.of(leader), 700, 1, false).snapshot()).isNotNull();
+    assertThat(RepairPlan.choose(List.of(leader, follower), 700, 1, false).snapshot()).isNull();
+  }
+
+  @Test
   void secondSnapshotIsNotTakenWhileTheLogIsAvailable() {
     Manifest manifest = createManifest(false, 1000, createPosition(10), createOffer(995));
     assertThat(RepairPlan.choose(List.of(manifest), 10, 1, true).snapshot()).isNull();

@@ -75,6 +75,30 @@ class RepairSourceTest {
     shard.healAndCheck();
   }
 
+  @Test
+  void followerThatConnectsLateStillSendsMostOfTheCopy() {
+    ScriptedShard shard =
+        new ScriptedShard(
+            Map.of(
+                "repair.chunk.size", "1KiB", "repair.compression", "none", "repair.rate", "64KiB"));
+    Machine leader = shard.findLeader();
+    Machine follower = shard.cluster.getOtherMachines(leader).getFirst();
+    Machine receiver = shard.cluster.getOtherMachines(leader).getLast();
+    shard.stopNode(receiver);
+    shard.scheduler.runFor(3 * SECOND_NS);
+    shard.simulation.clients.stopLoad();
+    Runnable restoreLink = shard.cluster.network.cutLink(receiver.nodeId, follower.nodeId);
+    shard.startNode(receiver);
+    shard.runUntil(() -> getCounter(receiver, "received.bytes") > 0);
+    restoreLink.run();
+
+    shard.runUntil(() -> !shard.getReplica(receiver).getRaft().isRepairing());
+
+    assertThat(getCounter(leader, "sent.bytes"))
+        .isLessThan(getCounter(receiver, "received.bytes") / 2);
+    shard.healAndCheck();
+  }
+
   private static double getCounter(Machine machine, String name) {
     return machine.process.getMeterRegistry().counter("raftgraph.repair." + name).count();
   }
