@@ -34,6 +34,12 @@ public interface ClusterControl extends Closeable {
   /** Applies {@code fault} to a running node until the result is closed. */
   Closeable injectFault(int nodeId, SlowFault fault, long seed) throws IOException;
 
+  /** Moves a running node into a memory cgroup of its own, which ends with the cluster. */
+  MemoryGroup createMemoryGroup(int nodeId) throws IOException;
+
+  /** Removes the files of stopped nodes from the page cache, as a reboot would. */
+  void evictFiles(List<Integer> nodeIds) throws IOException, InterruptedException;
+
   /**
    * Runs a {@code raftgraph} command of the nodes' release on this cluster, at a low priority, and
    * returns its output.

@@ -36,6 +36,22 @@ public final class NodeFaults {
     };
   }
 
+  /** Removes the files below {@code directory}, which no process maps, from the page cache. */
+  public static void evictFiles(String directory) throws IOException, InterruptedException {
+    Process process =
+        new ProcessBuilder(
+                "sh",
+                "-c",
+                "sync -f \"$0\" && find \"$0\" -type f -print0"
+                    + " | xargs -0 -I FILE dd if=FILE iflag=nocache count=0 status=none",
+                directory)
+            .inheritIO()
+            .start();
+    if (process.waitFor() != 0) {
+      throw new IOException("cannot evict the files of " + directory + " from the page cache");
+    }
+  }
+
   private static Closeable setNetworkFault(Path file, SlowFault fault) throws IOException {
     if (!Files.exists(file)) {
       throw new IOException("the node does not support network faults: it has not created " + file);

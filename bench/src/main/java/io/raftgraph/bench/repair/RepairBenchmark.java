@@ -24,6 +24,7 @@ public final class RepairBenchmark {
    * @param steadyTime the live load before the restart; its last third is the baseline
    * @param idleTime the pause before each trial
    * @param missedWrites per shard; null selects a tenth of a shard's edges
+   * @param hasColdCache whether the failed nodes return without a page cache
    */
   public record Plan(
       SortedSet<RepairScenario> scenarios,
@@ -32,7 +33,8 @@ public final class RepairBenchmark {
       int rate,
       Duration steadyTime,
       Duration idleTime,
-      @Nullable Long missedWrites) {}
+      @Nullable Long missedWrites,
+      boolean hasColdCache) {}
 
   private final SessionOptions options;
   private final Plan plan;

@@ -117,6 +117,9 @@ final class RepairTrials {
         "%s, %s: nodes %s miss %,d writes per shard"
             .formatted(method, scenario, nodeIds, missedWritesPerShard));
     session.getControl().killNodes(nodeIds);
+    if (plan.hasColdCache()) {
+      session.getControl().evictFiles(nodeIds);
+    }
     missedWrites.write(missedWritesPerShard * shardCount);
 
     Schedule schedule = new Schedule(plan.rate(), plan.steadyTime().dividedBy(5), MAX_RUN_TIME);

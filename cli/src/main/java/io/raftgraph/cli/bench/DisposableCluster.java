@@ -1,6 +1,7 @@
 package io.raftgraph.cli.bench;
 
 import io.raftgraph.bench.cluster.ClusterControl;
+import io.raftgraph.bench.cluster.MemoryGroup;
 import io.raftgraph.bench.cluster.SlowFault;
 import io.raftgraph.bench.fault.NodeFaults;
 import io.raftgraph.cli.cluster.Directories;
@@ -10,7 +11,9 @@ import io.raftgraph.cli.cluster.PortRange;
 import io.raftgraph.client.ClientBuilder;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -26,6 +29,7 @@ final class DisposableCluster implements ClusterControl {
   /** Grows only under the lock, so that a check on another thread misses no kill. */
   private final Set<Integer> killedNodeIds = ConcurrentHashMap.newKeySet();
 
+  private final List<MemoryGroup> memoryGroups = new ArrayList<>();
   private boolean closed;
 
   DisposableCluster(LocalCluster cluster, PortRange ports, @Nullable Path temporaryDirectory) {
@@ -77,6 +81,20 @@ final class DisposableCluster implements ClusterControl {
   }
 
   @Override
+  public synchronized MemoryGroup createMemoryGroup(int nodeId) throws IOException {
+    LocalNode node = cluster.getNode(nodeId);
+    memoryGroups.add(MemoryGroup.create(node.pid(), Path.of(node.dataDirectory())));
+    return memoryGroups.getLast();
+  }
+
+  @Override
+  public void evictFiles(List<Integer> nodeIds) throws IOException, InterruptedException {
+    for (int nodeId : nodeIds) {
+      NodeFaults.evictFiles(cluster.getNode(nodeId).dataDirectory());
+    }
+  }
+
+  @Override
   public String runCommand(String... arguments) {
     return cluster.runCommand(arguments);
   }
@@ -97,6 +115,11 @@ final class DisposableCluster implements ClusterControl {
       if (temporaryDirectory != null) {
         Directories.deleteTree(temporaryDirectory);
       }
+      for (MemoryGroup group : memoryGroups) {
+        group.close();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 }

@@ -58,6 +58,11 @@ final class RepairCommand implements Callable<Integer> {
   @Nullable Long missedWrites;
 
   @Option(
+      names = "--cold-cache",
+      description = "The failed nodes return without a page cache, as after a reboot.")
+  boolean hasColdCache;
+
+  @Option(
       names = "--idle-time",
       paramLabel = "DURATION",
       description =
@@ -100,7 +105,8 @@ final class RepairCommand implements Callable<Integer> {
             liveRate,
             profile.getProfile().warmUp,
             Objects.requireNonNullElse(idleTime, profile.getProfile().warmUp),
-            missedWrites);
+            missedWrites,
+            hasColdCache);
     RepairReport report =
         new RepairBenchmark(profile.createSessionOptions(output), plan, output::printProgress)
             .run();

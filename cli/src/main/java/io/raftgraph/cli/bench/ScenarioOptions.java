@@ -11,6 +11,7 @@ import io.raftgraph.bench.scenario.FullDisk;
 import io.raftgraph.bench.scenario.IndexBuild;
 import io.raftgraph.bench.scenario.IndexNodeLoss;
 import io.raftgraph.bench.scenario.LiveImport;
+import io.raftgraph.bench.scenario.MemoryShortage;
 import io.raftgraph.bench.scenario.NodeAddition;
 import io.raftgraph.bench.scenario.Overload;
 import io.raftgraph.bench.scenario.RackRestart;
@@ -33,7 +34,7 @@ final class ScenarioOptions {
       names = "--scenario",
       paramLabel = "NAME",
       description =
-          "rack-restart, steady, slow-node, overload, import, snapshot, add-nodes, index-build, index-loss, full-disk or cpu-steal. Default: rack-restart, or steady with --address.")
+          "rack-restart, steady, slow-node, overload, import, snapshot, add-nodes, index-build, index-loss, full-disk, low-memory or cpu-steal. Default: rack-restart, or steady with --address.")
   @Nullable String name;
 
   @Option(
@@ -55,6 +56,13 @@ final class ScenarioOptions {
       paramLabel = "D",
       description = "With overload: how long that lasts. Default: 20s.")
   Duration burstDuration = Duration.ofSeconds(20);
+
+  @Option(
+      names = "--cached-share",
+      paramLabel = "X",
+      description =
+          "With low-memory: the share of its snapshots that a node can cache. Default: 0.85.")
+  double cachedShare = 0.85;
 
   /** Returns whether the scenario is judged by the latency limits. */
   boolean allowsSearch() {
@@ -109,6 +117,10 @@ final class ScenarioOptions {
         yield "index-build".equals(name) ? new IndexBuild() : new IndexNodeLoss();
       }
       case "full-disk" -> new FullDisk();
+      case "low-memory" -> {
+        output.requireUsage(cachedShare > 0, "--cached-share must be positive");
+        yield new MemoryShortage(cachedShare);
+      }
       case "cpu-steal" -> {
         output.requireUsage(
             isPinned, "--scenario cpu-steal requires nodes that are pinned with --cores");
