@@ -8,6 +8,7 @@ import io.raftgraph.engine.Engine;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Platform;
 import io.raftgraph.engine.runtime.Topology;
+import io.raftgraph.graph.memory.PageCache;
 import io.raftgraph.protocol.v1.NodeInfo;
 import io.raftgraph.protocol.v1.RecoveryPlan;
 import io.raftgraph.server.config.NodeDirectories;
@@ -61,6 +62,7 @@ final class ServerPlatform implements Platform {
 
   private final Map<Pool, Executor> pools = new EnumMap<>(Pool.class);
   private final WalThread walThread;
+  private final SystemPageCache pageCache = new SystemPageCache();
   private final CompilerActivity compilerActivity = new CompilerActivity();
   private volatile @Nullable PeerTransport transport;
   private volatile List<RecoveryPlan> recoveryPlans = List.of();
@@ -79,7 +81,10 @@ final class ServerPlatform implements Platform {
           Thread.ofPlatform()
               .name(pool.name().toLowerCase(Locale.ROOT) + "-", 0)
               .daemon()
-              .priority(pool == Pool.IO ? Thread.NORM_PRIORITY : Thread.MIN_PRIORITY)
+              .priority(
+                  pool == Pool.IO || pool == Pool.PAGES
+                      ? Thread.NORM_PRIORITY
+                      : Thread.MIN_PRIORITY)
               .factory();
       // The engine bounds the number of tasks that it has in progress.
       pools.put(
@@ -128,6 +133,7 @@ final class ServerPlatform implements Platform {
         .scheduleRepeating(LoadMonitor.SAMPLE_INTERVAL_NS, loops.getLoad()::takeSample);
     walThread.start(engine.getWal());
     MemoryThread.start();
+    pageCache.startMonitor();
     // No call may be sent to a peer before its connect notice, because it would be lost silently.
     for (NodeInfo peer : topology.getClusterMap().getNodesList()) {
       if (peer.getId() != engine.getNode().getConfig().nodeId()) {
@@ -196,6 +202,11 @@ final class ServerPlatform implements Platform {
   @Override
   public FileSystem getWitnessFileSystem() {
     return witnessFiles;
+  }
+
+  @Override
+  public PageCache getPageCache() {
+    return pageCache;
   }
 
   @Override

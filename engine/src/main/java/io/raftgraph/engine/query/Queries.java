@@ -55,7 +55,8 @@ public final class Queries {
             node.getLoops().size(),
             node.getControlLoop().getTopology().getShardCount());
     for (EngineLoop loop : node.getLoops()) {
-      QueryResources resources = new QueryResources(loop, views, shardReadCounters);
+      QueryResources resources =
+          new QueryResources(loop, views, replicas.get(loop).getPageLoader(), shardReadCounters);
       new ShardReadHandler(
               loop, resources.barrier, resources.memory, resources.scheduler, replicas.get(loop))
           .register();

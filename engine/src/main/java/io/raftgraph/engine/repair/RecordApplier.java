@@ -50,12 +50,14 @@ final class RecordApplier implements RecordTransfer.Sink<RecordApplier.Prepared>
   @Override
   public void accept(Prepared prepared, Runnable onConsumed, Runnable onFailure) {
     Runnable apply =
-        () -> {
-          target.applyCopiedRange(prepared.range());
-          retireMemory(prepared);
-
-          (replica.isClosed() ? onFailure : onConsumed).run();
-        };
+        () ->
+            replica.runWhenCached(
+                prepared.range()::probeMutations,
+                () -> {
+                  target.applyCopiedRange(prepared.range());
+                  retireMemory(prepared);
+                  (replica.isClosed() ? onFailure : onConsumed).run();
+                });
     if (replica.getLog().getUnwrittenBytes() > MAX_UNWRITTEN_BYTES) {
       replica.getFileTasks().execute(replica.getLog()::sync, apply, _ -> onFailure.run());
     } else {

@@ -1,6 +1,7 @@
 package io.raftgraph.engine.runtime;
 
 import io.micrometer.core.instrument.MeterRegistry;
+import io.raftgraph.graph.memory.PageCache;
 import io.raftgraph.storage.file.FileSystem;
 import java.util.random.RandomGenerator;
 
@@ -13,6 +14,10 @@ public interface Platform {
   enum Pool {
     /** Short file operations that a request or the log waits for. */
     IO,
+    /** Reads of uncached snapshot pages that a request waits for. */
+    PAGES,
+    /** Reads of whole snapshots into the page cache, which overlap with loading their replicas. */
+    PRELOAD,
     /** Short steps of repair, scrubbing and retention, which must not queue behind long work. */
     MAINTENANCE,
     /** Long work such as checkpoints and loading replicas. */
@@ -46,6 +51,11 @@ public interface Platform {
 
   /** Returns a directory of this node whose content ends with the machine's boot. */
   FileSystem getWitnessFileSystem();
+
+  /** Returns the cache of the files that are mapped from {@link #getFileSystem}. */
+  default PageCache getPageCache() {
+    return PageCache.COMPLETE;
+  }
 
   MeterRegistry getMeterRegistry();
 

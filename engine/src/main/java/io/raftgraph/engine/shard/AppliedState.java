@@ -122,24 +122,29 @@ public final class AppliedState implements AutoCloseable {
   }
 
   /**
-   * Reads the whole file, so that no loop waits for the disk, unless {@code skipsCachedFile} and
-   * the page cache holds it.
+   * With {@code isLazy}, a background task reads the uncached parts of the file while it is already
+   * in use. Every read verifies its own bytes in any case.
    */
   @SuppressWarnings("MustBeClosedChecker") // The snapshot's last reference closes the arena.
   private static Snapshot mapSnapshot(
-      Platform platform, ShardLog log, SnapshotId id, boolean skipsCachedFile) {
+      Platform platform, ShardLog log, SnapshotId id, boolean isLazy) {
     Arena arena = Arena.ofShared();
     ChecksummedFile file;
     try {
       file = ChecksummedFile.map(platform.getFileSystem(), log.getSnapshots().getPath(id), arena);
-      if (!(skipsCachedFile && file.content().isMapped() && file.content().isLoaded())) {
+      if (!isLazy) {
         file.verify();
       }
     } catch (RuntimeException e) {
       arena.close();
       throw e;
     }
-    return Snapshot.open(file, platform::freeInBackground, arena::close);
+    Snapshot snapshot =
+        Snapshot.open(file, platform.getPageCache(), platform::freeInBackground, arena::close);
+    if (isLazy) {
+      platform.runInBackground(Platform.Pool.PRELOAD, () -> snapshot.preloadFile(file));
+    }
+    return snapshot;
   }
 
   public ShardState getState() {

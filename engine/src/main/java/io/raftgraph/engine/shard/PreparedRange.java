@@ -2,6 +2,8 @@ package io.raftgraph.engine.shard;
 
 import io.raftgraph.graph.state.EntryPreparer;
 import io.raftgraph.graph.state.PreparedEntries;
+import io.raftgraph.graph.store.GraphStore;
+import io.raftgraph.graph.store.MissingPages;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.raft.Entry;
 import io.raftgraph.storage.segment.EncodedRecords;
@@ -31,6 +33,15 @@ public record PreparedRange(EncodedRecords records, List<Run> runs) {
       runs.add(prepareRun(preparer, records, offset));
     }
     return new PreparedRange(records, runs);
+  }
+
+  /** Records the pages that applying the range to {@code graph} would wait for. */
+  public void probeMutations(GraphStore graph, MissingPages pages) {
+    for (Run run : runs) {
+      if (run.prepared() != null) {
+        run.prepared().probeMutations(graph, pages);
+      }
+    }
   }
 
   /** Returns copies of the entries of {@code run}. */

@@ -6,6 +6,8 @@ import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.RecoveryPlans;
 import io.raftgraph.graph.state.Evaluator;
 import io.raftgraph.graph.state.ShardState;
+import io.raftgraph.graph.store.GraphStore;
+import io.raftgraph.graph.store.MissingPages;
 import io.raftgraph.protocol.v1.RepairProgress;
 import io.raftgraph.raft.Configuration;
 import io.raftgraph.raft.Entry;
@@ -15,6 +17,7 @@ import io.raftgraph.storage.file.CorruptFileException;
 import io.raftgraph.storage.segment.LogEntry;
 import io.raftgraph.storage.segment.SegmentLog;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -284,6 +287,22 @@ public final class Replica {
       quarantine(e);
       return false;
     }
+  }
+
+  /**
+   * Runs {@code task} once the pages that {@code probe} looks up are cached, so that the loop does
+   * not wait for the disk. That is at once if the snapshot is cached or the replica is closed.
+   */
+  public void runWhenCached(BiConsumer<GraphStore, MissingPages> probe, Runnable task) {
+    replicas
+        .getPageLoader()
+        .runWhenCached(
+            pages -> {
+              if (!isClosed && getState().getGraph().getSnapshot().isPartiallyCached()) {
+                runOrQuarantine(() -> probe.accept(getState().getGraph(), pages));
+              }
+            },
+            task);
   }
 
   boolean hasWaitingWork() {

@@ -50,6 +50,7 @@ public final class Replicas implements Topology.Listener {
   private final LoopStorage storage;
   private final RaftMessageCodec codec;
   private final RaftInbox inbox;
+  private final PageLoader pageLoader;
   private final RemovalCheck removalCheck;
   private final ReplicaDeletion deletion;
   private final @Nullable Replica[] replicasByShard;
@@ -89,6 +90,7 @@ public final class Replicas implements Topology.Listener {
     this.codec =
         new RaftMessageCodec(peerGenerations::getGeneration, peerGenerations::recordGeneration);
     this.loop = loop;
+    this.pageLoader = new PageLoader(loop);
     this.topology = loop.getTopology();
     this.platform = loop.getNode().getPlatform();
     this.storage = storage;
@@ -127,6 +129,10 @@ public final class Replicas implements Topology.Listener {
 
   CommitLatency getLeaderCommitLatency() {
     return leaderCommitLatency;
+  }
+
+  public PageLoader getPageLoader() {
+    return pageLoader;
   }
 
   public List<Replica> getAll() {

@@ -1,6 +1,8 @@
 package io.raftgraph.graph.state;
 
 import io.raftgraph.graph.log.HiddenRecord;
+import io.raftgraph.graph.store.GraphStore;
+import io.raftgraph.graph.store.MissingPages;
 import io.raftgraph.graph.store.MutationBatch;
 import io.raftgraph.graph.store.Slice;
 import java.util.List;
@@ -42,5 +44,10 @@ public final class PreparedEntries {
 
     this.links = links;
     this.effects = effects;
+  }
+
+  /** See {@link GraphStore#probeBatch}. */
+  public void probeMutations(GraphStore graph, MissingPages pages) {
+    graph.probeBatch(mutations, pages);
   }
 }

@@ -4,6 +4,7 @@ import static io.raftgraph.graph.store.OffHeapArena.NULL;
 
 import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.storage.file.CorruptFileException;
+import java.util.List;
 
 /**
  * Loads what several reads of lists, edges or vertices will touch into the processor's cache.
@@ -23,6 +24,10 @@ public final class EdgePrefetcher {
   private static final int EDGE_LOOKUP = -2;
   private static final int ROW_READ = -3;
   private static final int TOMBSTONE_BYTES = 256;
+
+  /** A slot of the vertex table, a header, and the records or their index. */
+  private static final int SNAPSHOT_LINK_COUNT = 3;
+
   private static final Slice ROW_KEY = new Slice();
 
   private final GraphView[] views = new GraphView[MAX_LIST_COUNT];
@@ -45,6 +50,7 @@ public final class EdgePrefetcher {
   private final WireWriter ids = new WireWriter();
   private final ListId list = new ListId();
   private final ListLocation location = new ListLocation();
+  private final RowFinder rowFinder = new RowFinder();
   private final PositionEncoder positionEncoder = new PositionEncoder();
   private final CacheLineLoader loader = new CacheLineLoader();
   private int readCount;
@@ -121,6 +127,9 @@ public final class EdgePrefetcher {
     }
     readCount = 0;
     pendingLength = 0;
+    if (count > 1 && views[0].getSnapshot().isPartiallyCached()) {
+      loadPagesOfLookups(count);
+    }
     for (int index = 0; index < count; index++) {
       addSlots(index);
     }
@@ -148,6 +157,40 @@ public final class EdgePrefetcher {
     }
     loader.loadAddresses();
     ids.clear();
+  }
+
+  /**
+   * Only writes make lookups, and they cannot be aborted. So this waits for the disk, but once per
+   * link for the whole batch.
+   */
+  private void loadPagesOfLookups(int count) {
+    MissingPages pages = new MissingPages();
+    for (int link = 0; link < SNAPSHOT_LINK_COUNT; link++) {
+      for (int index = 0; index < count; index++) {
+        int readIndex = index;
+        if (recordCounts[index] == VERTEX_LOOKUP || recordCounts[index] == EDGE_LOOKUP) {
+          pages.tryRead(() -> probeLookup(readIndex));
+        }
+      }
+      if (MissingPages.loadPages(List.of(pages)) == 0) {
+        return;
+      }
+    }
+  }
+
+  private int probeLookup(int index) {
+    GraphView view = selectRead(index);
+    try {
+      if (recordCounts[index] == VERTEX_LOOKUP) {
+        rowFinder.findVersion(view, list.vertex(), list.vertexHash);
+      } else {
+        location.find(view, list);
+        location.awaitIdentityTargets(view.getSnapshot().content, arguments[index]);
+      }
+    } catch (CorruptFileException _) {
+      // The lookup reports it.
+    }
+    return 0;
   }
 
   private void addRead(GraphView view, int idOffset, int recordCount, long argument) {
@@ -257,6 +300,9 @@ public final class EdgePrefetcher {
   }
 
   private void addUncachedRecords(int index) {
+    if (views[index].getSnapshot().isPartiallyCached()) {
+      return;
+    }
     try {
       location.find(selectRead(index), list);
       addSnapshotRecords(index);

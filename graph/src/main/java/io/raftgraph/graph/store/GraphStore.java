@@ -93,6 +93,10 @@ public final class GraphStore extends GraphView implements AutoCloseable {
   /** Runs {@code update} atomically for the readers of other threads. Reentrant. */
   public void runUpdate(Runnable update) {
     checkOpen();
+    // A read may start an update, which could not be repeated after an abort.
+    MissingPages.ThreadState threadState = MissingPages.getThreadState();
+    MissingPages collector = threadState.collector;
+    threadState.collector = null;
     lock.lockWrite();
     try {
       update.run();
@@ -108,6 +112,7 @@ public final class GraphStore extends GraphView implements AutoCloseable {
       throw e;
     } finally {
       lock.unlockWrite();
+      threadState.collector = collector;
     }
   }
 
@@ -178,6 +183,15 @@ public final class GraphStore extends GraphView implements AutoCloseable {
               this, mutations.batch().output.array(), mutations.offset(), mutations.length());
         });
     return true;
+  }
+
+  /** Makes the lookups that applying {@code mutations} needs, and records their page misses. */
+  public void probeBatch(MutationBatch.Range mutations, MissingPages pages) {
+    checkOpen();
+    if (mutations.batch().isValidFor(this)) {
+      MutationApplier.probeMutations(
+          this, mutations.batch().output.array(), mutations.offset(), mutations.length(), pages);
+    }
   }
 
   /**

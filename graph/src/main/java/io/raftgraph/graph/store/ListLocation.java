@@ -40,16 +40,25 @@ final class ListLocation {
 
   /** Adds the memory that a search for {@code identityHash} touches first. */
   void addIdentityTargets(SnapshotContent content, long identityHash, CacheLineLoader loader) {
-    if (ListIndex.isPresent(recordCount)) {
-      int slot = ListIndex.getHomeSlot(identityHash, ListIndex.getSlotCount(recordCount));
-      int entryBits = ListIndex.getEntryBits(recordCount);
-      content.addRange(
-          PackedArrays.getElementOffset(getIdentityTableOffset(), slot, entryBits),
-          4 * Long.BYTES,
-          loader);
-    } else {
-      content.addRange(listOffset, estimateBytes(recordCount), loader);
+    content.addRange(getIdentityTargetOffset(identityHash), getIdentityTargetBytes(), loader);
+  }
+
+  /** Like {@link #addIdentityTargets}, for the page cache. */
+  void awaitIdentityTargets(SnapshotContent content, long identityHash) {
+    content.awaitRange(getIdentityTargetOffset(identityHash), getIdentityTargetBytes());
+  }
+
+  private long getIdentityTargetOffset(long identityHash) {
+    if (!ListIndex.isPresent(recordCount)) {
+      return listOffset;
     }
+    int slot = ListIndex.getHomeSlot(identityHash, ListIndex.getSlotCount(recordCount));
+    return PackedArrays.getElementOffset(
+        getIdentityTableOffset(), slot, ListIndex.getEntryBits(recordCount));
+  }
+
+  private int getIdentityTargetBytes() {
+    return ListIndex.isPresent(recordCount) ? 4 * Long.BYTES : estimateBytes(recordCount);
   }
 
   /** Returns the offset of the identity table of the list's {@link ListIndex}. */

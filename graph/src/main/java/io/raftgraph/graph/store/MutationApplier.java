@@ -52,6 +52,31 @@ final class MutationApplier {
     store.getWindowSummaries().refreshTrees();
   }
 
+  /** Makes the lookups of {@link #applyMutations}, and changes nothing. */
+  static void probeMutations(
+      GraphStore store, byte[] array, int offset, int length, MissingPages pages) {
+    MutationApplier applier = INSTANCES.get();
+    for (int end = offset + length; offset < end; ) {
+      byte kind = array[offset];
+      int bodyOffset = applier.list.wrap(array, offset + 1).end();
+      if (kind != INSERT_EDGE) {
+        pages.tryRead(() -> applier.probeMutation(store, kind, array, bodyOffset));
+      }
+      offset = Varints.skipDelimited(array, bodyOffset);
+    }
+  }
+
+  private int probeMutation(GraphStore store, byte kind, byte[] array, int bodyOffset) {
+    if (kind == SET_VERTEX) {
+      rowFinder.findVersion(store, list.vertex(), list.vertexHash);
+    } else {
+      record.wrap(array, bodyOffset);
+      listReader.locate(store, list);
+      listReader.findIdentity(encodePosition(0));
+    }
+    return 0;
+  }
+
   /** Returns the offset after the batch. */
   private int prefetchBatch(GraphStore store, byte[] array, int offset, int end) {
     Delta delta = store.deltas[0];

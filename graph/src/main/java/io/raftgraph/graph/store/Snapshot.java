@@ -1,5 +1,6 @@
 package io.raftgraph.graph.store;
 
+import io.raftgraph.graph.memory.PageCache;
 import io.raftgraph.protocol.wire.MalformedDataException;
 import io.raftgraph.storage.file.ChecksummedFile;
 import io.raftgraph.storage.file.CorruptFileException;
@@ -58,16 +59,17 @@ public final class Snapshot extends GraphView {
    * @param unmap runs on the thread that releases the last reference, or at once if opening fails
    */
   public static Snapshot open(ChecksummedFile file, Runnable unmap) {
-    return open(file, Runnable::run, unmap);
+    return open(file, PageCache.COMPLETE, Runnable::run, unmap);
   }
 
   /**
-   * Like {@link #open(ChecksummedFile, Runnable)}, but the last release runs {@code unmap} on
-   * {@code executor}.
+   * Like {@link #open(ChecksummedFile, Runnable)}, but {@code pageCache} holds the file, and the
+   * last release runs {@code unmap} on {@code executor}.
    */
-  public static Snapshot open(ChecksummedFile file, Executor executor, Runnable unmap) {
+  public static Snapshot open(
+      ChecksummedFile file, PageCache pageCache, Executor executor, Runnable unmap) {
     try {
-      SnapshotContent content = SnapshotContent.open(file);
+      SnapshotContent content = SnapshotContent.open(file, pageCache);
       if (content.formatVersion != FORMAT_VERSION) {
         throw new MalformedDataException(
             "snapshot format " + content.formatVersion + " must be converted before it is opened");
@@ -105,7 +107,20 @@ public final class Snapshot extends GraphView {
 
   /** Returns the damage that a read on any thread has found, or null. */
   public @Nullable CorruptFileException getCorruption() {
-    return content.getCorruption();
+    return content.file.getCorruption();
+  }
+
+  /** Returns whether a read may reach an uncached page; see {@link MissingPages}. */
+  public boolean isPartiallyCached() {
+    return content.file.isPartiallyCached();
+  }
+
+  /**
+   * Reads and verifies the uncached parts of {@code file}, from which this snapshot was opened.
+   * Reports damage by {@link #getCorruption}. Needs no reference. Blocks.
+   */
+  public void preloadFile(ChecksummedFile file) {
+    content.file.preloadChunks(file);
   }
 
   /**

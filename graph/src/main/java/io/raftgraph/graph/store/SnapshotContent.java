@@ -1,5 +1,6 @@
 package io.raftgraph.graph.store;
 
+import io.raftgraph.graph.memory.PageCache;
 import io.raftgraph.protocol.wire.MalformedDataException;
 import io.raftgraph.storage.file.ChecksummedFile;
 import io.raftgraph.storage.file.CorruptFileException;
@@ -13,7 +14,6 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.zip.CRC32C;
 import org.agrona.UnsafeApi;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The mapped bytes of a snapshot. The operating system may read a page from the disk again at any
@@ -32,7 +32,13 @@ final class SnapshotContent {
   static final int UNIT_BYTES = 128;
   static final int MAGIC = 0x4E534752;
   static final SnapshotContent EMPTY =
-      new SnapshotContent("", Snapshot.FORMAT_VERSION, MemorySegment.NULL, MemorySegment.NULL);
+      new SnapshotContent(
+          "",
+          Snapshot.FORMAT_VERSION,
+          MemorySegment.NULL,
+          MemorySegment.NULL,
+          MemorySegment.NULL,
+          PageCache.COMPLETE);
 
   private static final int FORMAT_WITHOUT_CHECKSUMS = 1;
   private static final int FORMAT_WITH_FIXED_WIDTH_INDEXES = 2;
@@ -46,6 +52,7 @@ final class SnapshotContent {
 
   final long sizeBytes;
   final int formatVersion;
+  final SnapshotFile file;
 
   /** By the offset of the first entry: the index of each large header that was searched. */
   final Map<Long, HeaderIndex> headerIndexes = new ConcurrentHashMap<>();
@@ -58,9 +65,14 @@ final class SnapshotContent {
   @SuppressWarnings("UnusedVariable")
   private final List<MemorySegment> segments;
 
-  private volatile @Nullable CorruptFileException corruption;
-
-  private SnapshotContent(String path, int version, MemorySegment body, MemorySegment checksums) {
+  private SnapshotContent(
+      String path,
+      int version,
+      MemorySegment content,
+      MemorySegment body,
+      MemorySegment checksums,
+      PageCache pageCache) {
+    file = new SnapshotFile(path, content, pageCache);
     this.path = path;
     formatVersion = version;
     segments = List.of(body, checksums);
@@ -69,8 +81,12 @@ final class SnapshotContent {
     checksumsAddress = checksums.address();
   }
 
-  /** Reads only the trailer, except that a file in an earlier format is read completely. */
   static SnapshotContent open(ChecksummedFile file) {
+    return open(file, PageCache.COMPLETE);
+  }
+
+  /** Reads only the trailer, except that a file in an earlier format is read completely. */
+  static SnapshotContent open(ChecksummedFile file, PageCache pageCache) {
     MemorySegment content = file.content();
     long versionOffset = content.byteSize() - VERSION_AND_MAGIC_BYTES;
     if (versionOffset < Long.BYTES || content.get(INT, versionOffset + Integer.BYTES) != MAGIC) {
@@ -82,7 +98,8 @@ final class SnapshotContent {
       MemorySegment body = content.asSlice(0, versionOffset);
       MemorySegment checksums = computeChecksums(body);
       file.verify();
-      return new SnapshotContent(file.path(), version, body, checksums);
+      return new SnapshotContent(
+          file.path(), version, content, body, checksums, PageCache.COMPLETE);
     }
     if (version != Snapshot.FORMAT_VERSION) {
       file.verify();
@@ -99,7 +116,12 @@ final class SnapshotContent {
       throw new CorruptFileException(file.path(), "the snapshot does not have its stored size");
     }
     return new SnapshotContent(
-        file.path(), version, content.asSlice(0, bodyBytes), content.asSlice(bodyBytes));
+        file.path(),
+        version,
+        content,
+        content.asSlice(0, bodyBytes),
+        content.asSlice(bodyBytes),
+        pageCache);
   }
 
   boolean hasDelimitedKeys() {
@@ -108,11 +130,6 @@ final class SnapshotContent {
 
   boolean hasFixedWidthIndexes() {
     return formatVersion <= FORMAT_WITH_FIXED_WIDTH_INDEXES;
-  }
-
-  /** Returns the last mismatch that a read found, or null. */
-  @Nullable CorruptFileException getCorruption() {
-    return corruption;
   }
 
   void checkRange(long offset, long length) {
@@ -131,15 +148,27 @@ final class SnapshotContent {
    */
   void readUnits(long start, long end, byte[] target, CRC32C checksum) {
     checkRange(start, end - start);
+    if (file.isPartiallyCached()) {
+      awaitRange(start, end - start);
+    }
     try {
       if (!copyAndVerify(start, end, target, checksum)) {
         MappingFaults.throwPendingFault();
-        throw recordCorruption(
+        throw file.recordCorruption(
             new CorruptFileException(
                 path, "checksum mismatch between offsets " + start + " and " + end));
       }
     } catch (InternalError e) {
-      throw recordCorruption(MappingFaults.toCorruption(path, e));
+      throw file.recordCorruption(MappingFaults.toCorruption(path, e));
+    }
+  }
+
+  /** Waits until a range and its checksums are cached. Ignores a range outside the body. */
+  void awaitRange(long offset, long length) {
+    if (length > 0 && containsRange(offset, length)) {
+      long checksumsStart = Math.max(offset / UNIT_BYTES - 1, 0) * Integer.BYTES;
+      long checksumBytes = getChecksumBytes(offset + length) - checksumsStart;
+      file.awaitRanges(offset, length, sizeBytes + checksumsStart, checksumBytes);
     }
   }
 
@@ -162,9 +191,9 @@ final class SnapshotContent {
     return ((int) checksum.getValue() ^ unusedSeed) == expected;
   }
 
-  /** Adds the memory that reading a range touches. Ignores a range outside the body. */
+  /** Adds the memory that reading a range touches, unless it is outside the body or may fault. */
   void addRange(long offset, int length, CacheLineLoader loader) {
-    if (length > 0 && containsRange(offset, length)) {
+    if (length > 0 && containsRange(offset, length) && !file.isPartiallyCached()) {
       long firstUnit = offset / UNIT_BYTES;
       long lastUnit = (offset + length - 1) / UNIT_BYTES;
       long end = Math.min((lastUnit + 1) * UNIT_BYTES, sizeBytes);
@@ -178,11 +207,13 @@ final class SnapshotContent {
   }
 
   /**
-   * Returns 8 bytes that may be damaged, or -1 outside the body. Only for prefetching; see {@link
-   * MappingFaults}.
+   * Returns 8 bytes that may be damaged, or -1 if they are outside the body or may fault. Only for
+   * prefetching; see {@link MappingFaults}.
    */
   long getUnverifiedLong(long offset) {
-    return containsRange(offset, Long.BYTES) ? UnsafeApi.getLong(address + offset) : -1;
+    return containsRange(offset, Long.BYTES) && !file.isPartiallyCached()
+        ? UnsafeApi.getLong(address + offset)
+        : -1;
   }
 
   private boolean containsRange(long offset, long length) {
@@ -191,11 +222,6 @@ final class SnapshotContent {
 
   private int getChecksum(long unit) {
     return UnsafeApi.getInt(checksumsAddress + unit * Integer.BYTES);
-  }
-
-  private CorruptFileException recordCorruption(CorruptFileException damage) {
-    corruption = damage;
-    return damage;
   }
 
   static long getChecksumBytes(long bodyBytes) {

@@ -1,12 +1,14 @@
 package io.raftgraph.graph.traversal;
 
 import io.raftgraph.graph.store.GraphStore;
+import io.raftgraph.graph.store.MissingPages;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.store.WindowSummaries;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs one operator over a list of items on one shard, in slices. Reusable; not thread-safe.
@@ -24,6 +26,13 @@ public final class LocalRead {
   private static final int CURSOR_BYTES = 64 << 10;
 
   private static final int OUTPUT_BYTES_PER_COST_UNIT = 256;
+
+  /**
+   * An abort repeats the item, so after this many the item waits for its pages in the slice. The
+   * read-ahead has then covered about 100 MiB of a list.
+   */
+  private static final int MAX_ABORT_COUNT = 32;
+
   private static final int MAX_RETAINED_OUTPUT_BYTES = 512 << 10;
 
   private final ExpandOperator expand = new ExpandOperator();
@@ -43,6 +52,14 @@ public final class LocalRead {
   private long completedEdgeCount;
   private int completedBytes;
   private boolean exceededEdgeLimit;
+
+  /** The offset in {@link #request} of the first item that is not complete. */
+  private int itemOffset;
+
+  /** How often a page miss has aborted that item. */
+  private int abortCount;
+
+  private @Nullable MissingPages missingPages;
 
   /**
    * Starts a request. The operator's delimited parameters follow, and then {@link #writeItem} per
@@ -70,6 +87,8 @@ public final class LocalRead {
     maxEdgeCount = request.readVarint();
     maxOutputBytes = request.readVarint32();
     configureOperator(request);
+    itemOffset = request.position();
+    abortCount = 0;
     isRecordOpen = false;
     edgeCount = 0;
     completedEdgeCount = 0;
@@ -177,9 +196,30 @@ public final class LocalRead {
    * Continues the read on {@code store}, which must be the same for all slices.
    *
    * @param maxCost the work of this slice, in units of reading one edge
-   * @return whether the read has ended
+   * @return whether the read has ended; if not, see {@link #getMissingPages}
    */
   public boolean runSlice(GraphStore store, int maxCost) {
+    if (!store.getSnapshot().isPartiallyCached() || abortCount >= MAX_ABORT_COUNT) {
+      return readItems(store, maxCost);
+    }
+    if (missingPages == null) {
+      missingPages = new MissingPages();
+    }
+    int result = missingPages.tryRead(() -> readItems(store, maxCost) ? 1 : 0);
+    if (result == MissingPages.ABORTED) {
+      abortCount++;
+      operator.closeRecord();
+      rewindItem();
+    }
+    return result > 0;
+  }
+
+  /** Returns the pages to load before the next slice, or null if the last one missed none. */
+  public @Nullable MissingPages getMissingPages() {
+    return missingPages == null || missingPages.isEmpty() ? null : missingPages;
+  }
+
+  private boolean readItems(GraphStore store, int maxCost) {
     operator.resume();
     long sliceEndBytes = output.size() + (long) maxCost * OUTPUT_BYTES_PER_COST_UNIT;
     int cost = 0;
@@ -238,6 +278,7 @@ public final class LocalRead {
 
   /** Ends the read, finished or not, and discards its output. */
   public void close() {
+    missingPages = null;
     operator.closeRecord();
     if (output.clear().array().length > MAX_RETAINED_OUTPUT_BYTES) {
       output = new WireWriter();
@@ -249,7 +290,6 @@ public final class LocalRead {
    * the cost.
    */
   private int tryBeginRecord(GraphStore store) {
-    int itemOffset = request.position();
     item.readDelimited(request);
     output.reserve(Integer.BYTES);
     operator.beginRecord(store, item, readArgument(request), output);
@@ -259,9 +299,17 @@ public final class LocalRead {
     }
     operator.closeRecord();
     operator.extendSummaries(store);
+    rewindItem();
+    return WindowSummaries.BUILD_STEP_COST;
+  }
+
+  /** Discards the progress of the current item, whose record is closed. */
+  private void rewindItem() {
+    isRecordOpen = false;
+    edgeCount = completedEdgeCount;
+    exceededEdgeLimit = false;
     output.truncate(completedBytes);
     request.wrap(request.array(), itemOffset, request.array().length - itemOffset);
-    return WindowSummaries.BUILD_STEP_COST;
   }
 
   private void completeRecord() {
@@ -270,5 +318,7 @@ public final class LocalRead {
 
     completedEdgeCount = edgeCount;
     completedBytes = output.size();
+    itemOffset = request.position();
+    abortCount = 0;
   }
 }

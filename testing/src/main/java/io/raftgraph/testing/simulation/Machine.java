@@ -39,6 +39,10 @@ final class Machine {
   boolean stallsWalSyncs;
   boolean stallsBackgroundTasks;
   boolean stallsBulkTasks;
+  boolean stallsPreloads;
+
+  /** Whether the next process starts with a page cache that lacks its snapshots. */
+  boolean hasPartialCache;
 
   /** The time before which the node is not restarted. */
   long downUntilNs;

@@ -13,6 +13,7 @@ import io.raftgraph.engine.runtime.NodeFailures;
 import io.raftgraph.engine.runtime.Platform;
 import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.graph.memory.PageCache;
 import io.raftgraph.storage.simulation.SimulatedFileSystem;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -39,9 +40,11 @@ final class SimulatedProcess implements Platform {
   /** The server pauses a busy loop between cycles, also while a deferred batch waits. */
   private static final long BUSY_PAUSE_NS = 500 * Scheduler.MICROSECOND_NS;
 
+  private static final double PAGE_EVICTION_CHANCE = 0.01;
   private static final long NOT_SCHEDULED = Long.MAX_VALUE;
 
   final Machine machine;
+  final SimulatedPageCache pageCache;
 
   private final SimulatedCluster cluster;
   private final Scheduler scheduler;
@@ -78,6 +81,10 @@ final class SimulatedProcess implements Platform {
     timerTimesNs = wakeTimesNs.clone();
     // Scripted tests have no random faults, and expect the latency of an idle node.
     isBusy = !cluster.profile.faults().isEmpty() && scheduler.drawChance(0.3);
+    pageCache = new SimulatedPageCache(monotonicOffsetNs);
+    boolean lacksMemory = !cluster.profile.faults().isEmpty() && monotonicOffsetNs % 3 == 0;
+    pageCache.isPartial = lacksMemory || machine.hasPartialCache;
+    pageCache.evictionChance = lacksMemory ? PAGE_EVICTION_CHANCE : 0;
   }
 
   NodeConfig createConfig() {
@@ -276,6 +283,11 @@ final class SimulatedProcess implements Platform {
   }
 
   @Override
+  public PageCache getPageCache() {
+    return pageCache;
+  }
+
+  @Override
   public MeterRegistry getMeterRegistry() {
     return meterRegistry;
   }
@@ -308,14 +320,21 @@ final class SimulatedProcess implements Platform {
   @Override
   public void runInBackground(Pool pool, Runnable task) {
     long meanDelayNs =
-        machine.diskDelayNs + (pool == Pool.IO ? 0 : 4 * cluster.profile.diskDelayNs());
+        machine.diskDelayNs
+            + (pool == Pool.IO || pool == Pool.PAGES ? 0 : 4 * cluster.profile.diskDelayNs());
     scheduler.scheduleRandomly(
         meanDelayNs,
         () ->
             runAfterStall(
                 () ->
-                    machine.stallsBackgroundTasks || (machine.stallsBulkTasks && pool == Pool.BULK),
-                task));
+                    machine.stallsBackgroundTasks
+                        || (machine.stallsBulkTasks && pool == Pool.BULK)
+                        || (machine.stallsPreloads && pool == Pool.PRELOAD),
+                () -> {
+                  pageCache.isInBackground = true;
+                  task.run();
+                  pageCache.isInBackground = false;
+                }));
   }
 
   @Override

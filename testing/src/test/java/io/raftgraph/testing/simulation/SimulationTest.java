@@ -71,6 +71,7 @@ class SimulationTest {
             "VerifyEdgesRequest.ok",
             "probe.succeeded_within_seconds.1",
             "raftgraph.expiry.edges",
+            "raftgraph.page.waits",
             "read.later_page.ok",
             "read.multi_hop.ok",
             "raft.configuration_changes",

@@ -14,6 +14,7 @@ import io.raftgraph.engine.query.routing.ReplicaSelector;
 import io.raftgraph.engine.query.routing.ShardGrouper;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Settings;
+import io.raftgraph.engine.shard.PageLoader;
 import io.raftgraph.engine.shard.ReplicaViews;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
@@ -64,7 +65,11 @@ public final class QueryResources {
 
   final ShardReadCounters shardReadCounters;
 
-  public QueryResources(EngineLoop loop, ReplicaViews views, ShardReadCounters shardReadCounters) {
+  public QueryResources(
+      EngineLoop loop,
+      ReplicaViews views,
+      PageLoader pageLoader,
+      ShardReadCounters shardReadCounters) {
     Settings settings = loop.getSettings();
     this.loop = loop;
     this.shardReadCounters = shardReadCounters;
@@ -78,7 +83,7 @@ public final class QueryResources {
     this.admission = new LargeReadAdmission(loop, loopBytes);
     this.shardGrouper = new ShardGrouper(loop.getTopology().getShardCount());
     this.barrier = new ReadBarrier(loop, views);
-    this.nodeReads = new NodeReadHandler(loop, views, barrier, sliceEdgeCount);
+    this.nodeReads = new NodeReadHandler(loop, views, barrier, pageLoader, sliceEdgeCount);
     this.replicaSelector = new ReplicaSelector(loop);
     this.localHopHedger = new HopHedger(loop);
     this.remoteHopHedger = new HopHedger(loop);

@@ -6,9 +6,11 @@ import io.raftgraph.engine.query.barrier.ReadBarrier;
 import io.raftgraph.engine.query.buffer.ScratchBuffers;
 import io.raftgraph.engine.runtime.Caller;
 import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.shard.PageLoader;
 import io.raftgraph.engine.shard.ReplicaView;
 import io.raftgraph.engine.shard.ReplicaViews;
 import io.raftgraph.engine.wire.MessageType;
+import io.raftgraph.graph.store.MissingPages;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.traversal.CacheReader;
 import io.raftgraph.graph.traversal.LocalRead;
@@ -18,6 +20,7 @@ import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.storage.file.CorruptFileException;
 import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers the calls of {@code NodeScatter} on the loop that received them, from the {@link
@@ -36,7 +39,7 @@ public final class NodeReadHandler {
   /** No majority reported in time, or the replica was applying a large entry. */
   static final int DECLINED = 2;
 
-  /** The item exceeds two slices or the size limit, or its operator failed. */
+  /** The item exceeds two slices or the size limit, keeps missing pages, or its operator failed. */
   public static final int TOO_LARGE = 3;
 
   /**
@@ -68,6 +71,11 @@ public final class NodeReadHandler {
   private final class NodeRead extends PendingRead {
     final Client client;
 
+    /** Present once the read has met a partially cached snapshot. */
+    @Nullable MissingPages missingPages;
+
+    int attemptCount;
+
     NodeRead(Client client, long[] vertexHashes, long round, boolean acceptsClaims) {
       super(vertexHashes, round);
       this.claimedTerms = acceptsClaims ? new long[vertexHashes.length] : null;
@@ -76,6 +84,7 @@ public final class NodeReadHandler {
 
     @Override
     protected void onWaitEnded() {
+      attemptCount++;
       if (!isBatchScheduled) {
         isBatchScheduled = true;
         loop.runAfterOutput(batchTask);
@@ -107,6 +116,7 @@ public final class NodeReadHandler {
   private final int sliceCost;
   private final int shardCount;
   private final ReadBarrier barrier;
+  private final PageLoader pageLoader;
   private final LocalRead operator = new LocalRead();
   private final CacheReader cacheReader;
   private final NodeReadPrefetcher prefetcher;
@@ -137,7 +147,13 @@ public final class NodeReadHandler {
 
   private boolean isBatchScheduled;
 
-  public NodeReadHandler(EngineLoop loop, ReplicaViews views, ReadBarrier barrier, int sliceCost) {
+  public NodeReadHandler(
+      EngineLoop loop,
+      ReplicaViews views,
+      ReadBarrier barrier,
+      PageLoader pageLoader,
+      int sliceCost) {
+    this.pageLoader = pageLoader;
     this.loop = loop;
     this.sliceCost = sliceCost;
     this.shardCount = loop.getTopology().getShardCount();
@@ -183,6 +199,10 @@ public final class NodeReadHandler {
       int length = batchReader.readInt();
       request.wrap(batch.array(), batchReader.skip(length), length);
       writeReply(read);
+      if (tryAwaitPages(read)) {
+        reply.clear();
+        continue;
+      }
       reply =
           read.client.deliverReply(reply) && reply.array().length <= MAX_RETAINED_REPLY_BYTES
               ? reply.clear()
@@ -193,6 +213,18 @@ public final class NodeReadHandler {
     if (isBatchScheduled) {
       loop.continueAfterOutput(batchTask);
     }
+  }
+
+  /** Repeats all of {@code read} once its missing pages are loaded, or returns false. */
+  private boolean tryAwaitPages(NodeRead read) {
+    if (read.missingPages == null
+        || read.missingPages.isEmpty()
+        || read.attemptCount == PageLoader.MAX_ATTEMPT_COUNT
+        || pageLoader.isOverloaded()) {
+      return false;
+    }
+    pageLoader.loadPages(read.missingPages, read::onWaitEnded);
+    return true;
   }
 
   /** Moves the next reads to the batch, and loads their lists into the processor's cache. */
@@ -237,7 +269,7 @@ public final class NodeReadHandler {
           reply.writeByte(LAGGING);
         } else {
 
-          remainingCost -= answerItem(view, argument, maxReplySize);
+          remainingCost -= answerItem(read, view, argument, maxReplySize);
         }
         completeSize = reply.size();
       }
@@ -252,14 +284,14 @@ public final class NodeReadHandler {
   }
 
   /** Writes the status of {@link #item} and what follows it, and returns the cost. */
-  private int answerItem(ReplicaView view, long argument, int maxReplySize) {
+  private int answerItem(NodeRead read, ReplicaView view, long argument, int maxReplySize) {
     int statusOffset = reply.size();
     int cost = operator.readsCache() ? readCache(view, argument) : -1;
     boolean isBusy =
         cost < 0 && !prefetcher.tryBeginRead(ShardRouting.getShard(itemHash, shardCount), view);
     if (cost < 0 && !isBusy) {
       reply.truncate(statusOffset);
-      cost = readStore(view, argument, maxReplySize);
+      cost = readStore(read, view, argument, maxReplySize);
     }
     if (cost >= 0 && reply.size() <= maxReplySize) {
       needsHeader = false;
@@ -267,7 +299,7 @@ public final class NodeReadHandler {
     }
     reply.truncate(statusOffset);
     reply.writeByte(isBusy ? DECLINED : TOO_LARGE);
-    return isBusy ? 0 : sliceCost;
+    return isBusy || cost == MissingPages.ABORTED ? 0 : sliceCost;
   }
 
   /** Answers without the lock. Returns the cost, or -1. */
@@ -278,16 +310,26 @@ public final class NodeReadHandler {
     return view.getAppliedIndex() == appliedIndex && !view.isRevoked() ? cost : -1;
   }
 
-  /** Answers, and ends the read of {@code view}. Returns the cost, or -1. */
-  private int readStore(ReplicaView view, long argument, int maxReplySize) {
+  /** Answers, and ends the read of {@code view}. Returns the cost, which is negative otherwise. */
+  private int readStore(NodeRead read, ReplicaView view, long argument, int maxReplySize) {
     try {
       writeAnswerStatus(view, view.getAppliedIndex());
-      return operator.readsCache()
-          ? cacheReader.loadItem(view.getCache(), item, itemHash, argument, reply)
-          : operator.readItem(view.getGraph(), item, argument, 2 * sliceCost, maxReplySize, reply);
+      if (!view.getGraph().getSnapshot().isPartiallyCached()) {
+        return runOperator(view, argument, maxReplySize);
+      }
+      if (read.missingPages == null) {
+        read.missingPages = new MissingPages();
+      }
+      return read.missingPages.tryRead(() -> runOperator(view, argument, maxReplySize));
     } finally {
       view.endRead();
     }
+  }
+
+  private int runOperator(ReplicaView view, long argument, int maxReplySize) {
+    return operator.readsCache()
+        ? cacheReader.loadItem(view.getCache(), item, itemHash, argument, reply)
+        : operator.readItem(view.getGraph(), item, argument, 2 * sliceCost, maxReplySize, reply);
   }
 
   private void writeAnswerStatus(ReplicaView view, long appliedIndex) {

@@ -17,6 +17,7 @@ import io.raftgraph.engine.shard.Waiter;
 import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.graph.store.EdgePrefetcher;
 import io.raftgraph.graph.store.GraphStore;
+import io.raftgraph.graph.store.MissingPages;
 import io.raftgraph.graph.traversal.LocalRead;
 import io.raftgraph.graph.traversal.ReadPrefetcher;
 import io.raftgraph.protocol.Errors;
@@ -205,6 +206,11 @@ public final class ShardReadHandler {
       try {
         ReadTimeouts.checkDeadline(loop.getNowNs(), deadlineNs);
         if (!read.runSlice(store, maxCost)) {
+          MissingPages missingPages = read.getMissingPages();
+          if (missingPages != null) {
+            awaitPages(read, store, missingPages, maxCost);
+            return;
+          }
           batchCost += maxCost;
 
           if (permit == null) {
@@ -221,7 +227,8 @@ public final class ShardReadHandler {
           }
           reservedBytes =
               memory.resizeReservation(reservedBytes, request.length + read.getMemoryBytes());
-          scheduler.scheduleSlice(() -> resumeRead(read, store));
+          scheduler.scheduleSlice(
+              () -> resumeRead(read, store, SliceScheduler.getContinuationCost(sliceEdgeCount)));
           return;
         }
         // Capped, so that a read that runs alone gets LIMIT_EXCEEDED, which is not retried.
@@ -237,6 +244,17 @@ public final class ShardReadHandler {
         failInternally(e);
       }
       closeRead(read);
+    }
+
+    private void awaitPages(LocalRead read, GraphStore store, MissingPages pages, int maxCost) {
+      if (replicas.getPageLoader().isOverloaded()) {
+        throw new RaftGraphException(
+            ErrorCode.OVERLOADED,
+            "too many reads wait for the disk, because the data exceeds the memory; retry later");
+      }
+      reservedBytes =
+          memory.resizeReservation(reservedBytes, request.length + read.getMemoryBytes());
+      replicas.getPageLoader().loadPages(pages, () -> resumeRead(read, store, maxCost));
     }
 
     private void onAdmissionDecision(LargeReadAdmission.@Nullable Permit grantedPermit) {
@@ -262,9 +280,9 @@ public final class ShardReadHandler {
               .recordFailure("a read of shard " + replica.getShard(), cause));
     }
 
-    private void resumeRead(LocalRead read, GraphStore store) {
+    private void resumeRead(LocalRead read, GraphStore store, int maxCost) {
       if (replica.isCurrent() && replica.getState().getGraph() == store) {
-        runSlice(read, store, SliceScheduler.getContinuationCost(sliceEdgeCount));
+        runSlice(read, store, maxCost);
       } else {
         caller.redirect();
         closeRead(read);
