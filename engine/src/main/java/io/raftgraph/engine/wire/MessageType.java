@@ -126,26 +126,33 @@ public enum MessageType {
   /** The mutations follow the header, and the results follow the reply. */
   SHARD_WRITE(50, 1, encodedBy("ShardWriteHeader"), encodedBy("ShardWriteReply")),
   RECLAIM_MEMORY(51, 1, EMPTY, EMPTY),
-  /** The request is a {@code RequestIdentity} and a {@code ClaimVotes.Ballot}. */
+  /**
+   * The request is a {@code RequestIdentity} and a {@code ClaimVotes.Ballot}, and the reply ends
+   * with a {@code ClaimQuorum}.
+   */
   CLAIM_ID(
       52,
       1,
       fields(
-          "keyHigh:long keyLow:long bodyHash:int submissionId:int ballotId:long coordinatorLoop:varint [witnessNode:varint]"),
-      fields("isReused:boolean")),
+          "keyHigh:long keyLow:long bodyHash:int submissionId:int ballotId:long coordinatorLoop:varint term:varint round:varint"),
+      fields("isReused:boolean term:varint round:varint [witnessNode:varint]")),
   /** Shows whether a node is reachable. */
   CLAIM_PING(53, 1, EMPTY, EMPTY),
   /** Like {@link #SHARD_WRITE}, for a request that only its home shard decides. */
   CLAIM_AND_WRITE(54, 1, encodedBy("ShardWriteHeader"), encodedBy("ShardWriteReply")),
   WITNESS_CLAIM(
-      55, 1, fields("keyHigh:long keyLow:long bodyHash:int submissionId:int ballotId:long")),
-  CLAIM_VOTE(56, 1, fields("ballotId:long term:varint isLeader:boolean")),
+      55,
+      1,
+      fields(
+          "keyHigh:long keyLow:long bodyHash:int submissionId:int ballotId:long coordinatorLoop:varint term:varint round:varint")),
+  CLAIM_VOTE(56, 1, fields("ballotId:long")),
   LIST_HELD_CLAIMS(
       57,
       1,
       EMPTY,
       fields(
-          "isCurrent:boolean term:varint [keyHigh:long keyLow:long bodyHash:int submissionId:int]")),
+          "isCurrent:boolean replicaTerm:varint term:varint round:varint [keyHigh:long keyLow:long bodyHash:int submissionId:int]")),
+  START_CLAIM_ROUND(58, 1, EMPTY, fields("term:varint round:varint")),
   /** The mirrors follow the header, as {@code MirrorLink} writes them. */
   MIRROR_BATCH(
       60, 1, encodedBy("MirrorBatchHeader"), fields("bookmarkPosition:varint isSaved:boolean")),

@@ -22,6 +22,7 @@ final class ClaimHandler {
   private final ShardWriteHandler writeHandler;
   private final ClaimWitness witness;
   private final LeaderScope<ClaimRecovery> recoveries;
+  private final LeaderScope<WitnessSelector> selectors;
 
   ClaimHandler(
       Replicas replicas,
@@ -37,17 +38,25 @@ final class ClaimHandler {
             leader -> new ClaimRecovery(leader, witness.listClaims(leader.getShard())),
             ClaimRecovery::close);
 
+    selectors = new LeaderScope<>(replicas, WitnessSelector::new, _ -> {});
     // After two changes of the members, a majority might no longer include any witness.
     replicas.setMembershipGuard(
         leader -> leader.isMetadataGroup() || recoveries.get(leader).isComplete());
     LeaderCalls.register(replicas, MessageType.CLAIM_ID, deferUntilRecovered(this::handleClaim));
     LeaderCalls.register(
         replicas, MessageType.CLAIM_AND_WRITE, deferUntilRecovered(this::handleClaimAndWrite));
+    LeaderCalls.register(
+        replicas, MessageType.START_CLAIM_ROUND, deferUntilRecovered(this::startRound));
   }
 
   /** The home shard may also decide mutations, whose outcome is stored under {@code requestKey}. */
   static RequestKey getClaimKey(RequestKey requestKey) {
     return new RequestKey(~requestKey.high(), ~requestKey.low());
+  }
+
+  static RequestIdentity toClaim(RequestIdentity request) {
+    return new RequestIdentity(
+        getClaimKey(request.key()), request.bodyHash(), request.submissionId());
   }
 
   private ReplicaCallHandler deferUntilRecovered(ReplicaCallHandler handler) {
@@ -67,35 +76,26 @@ final class ClaimHandler {
     RequestIdentity identity = RequestIdentity.decode(request);
     boolean isReused = claimId(leader, identity);
     ClaimVotes.Ballot ballot = ClaimVotes.Ballot.decode(request);
-    if (!isReused && !ballot.witnessNodes().isEmpty()) {
-      voteForClaim(leader, caller.getNodeId(), identity, ballot);
+    ClaimQuorum quorum = selectors.get(leader).getQuorum();
+    if (!isReused
+        && ballot.round().equals(quorum.round())
+        && witness.holdClaim(leader.getShard(), quorum.round(), identity)) {
+      ballot.sendVote(leader.getLoop(), caller.getNodeId());
     }
     LeaderCalls.awaitCommit(
         leader,
         caller,
         () -> {
           witness.releaseClaim(leader.getShard(), identity.key());
-          caller.reply().writeBoolean(isReused);
+          quorum.encode(caller.reply().writeBoolean(isReused));
         });
   }
 
-  /** The coordinator's cluster map may name other members than the shard's configuration. */
-  private void voteForClaim(
-      Replica leader, int coordinatorNode, RequestIdentity identity, ClaimVotes.Ballot ballot) {
-    int ownNode = leader.getLoop().getNodeId();
-    if (leader
-            .getRaft()
-            .configuration()
-            .hasQuorum(node -> node == ownNode || ballot.witnessNodes().contains(node))
-        && witness.holdClaim(leader.getShard(), identity)) {
-      ClaimVotes.sendVote(
-          leader.getLoop(),
-          coordinatorNode,
-          ballot.coordinatorLoop(),
-          ballot.id(),
-          leader.getTerm(),
-          true);
-    }
+  /** The commit of a new entry proves that no later leader had a round when the call was sent. */
+  private void startRound(Replica leader, Caller caller, WireReader request) {
+    ClaimRound round = selectors.get(leader).startRound();
+    leader.getEvaluator().openEntry();
+    LeaderCalls.awaitCommit(leader, caller, () -> round.encode(caller.reply()));
   }
 
   /** The claim precedes the write in one log, so it needs no commit of its own. */
@@ -109,15 +109,12 @@ final class ClaimHandler {
 
   /** Returns whether another body has claimed the key of {@code identity}. */
   private boolean claimId(Replica leader, RequestIdentity identity) {
-    RequestKey key = getClaimKey(identity.key());
-    RequestOutcome claim = leader.getEvaluator().findOutcome(key);
+    RequestOutcome claim = leader.getEvaluator().findOutcome(getClaimKey(identity.key()));
     if (claim != null) {
       return claim.identity().bodyHash() != identity.bodyHash();
     }
     admission.checkOutcomeCapacity(leader);
-    leader
-        .getEvaluator()
-        .claimKey(new RequestIdentity(key, identity.bodyHash(), identity.submissionId()));
+    leader.getEvaluator().claimKey(toClaim(identity));
     return false;
   }
 }

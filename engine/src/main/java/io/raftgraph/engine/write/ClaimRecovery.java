@@ -7,14 +7,11 @@ import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Waiter;
 import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.graph.outcome.RequestIdentity;
-import io.raftgraph.graph.outcome.RequestKey;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.raft.Configuration;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
@@ -43,7 +40,6 @@ final class ClaimRecovery {
   private final EngineLoop loop;
   private final long term;
   private final Configuration configuration;
-  private final Map<RequestKey, Set<Integer>> bodyHashesByKey = new LinkedHashMap<>();
 
   /** The current replicas that have answered in this term. */
   private final Set<Integer> countedNodes = new HashSet<>();
@@ -52,15 +48,16 @@ final class ClaimRecovery {
   private final Set<Integer> answeredNodes = new HashSet<>();
 
   private final List<Runnable> waitingTasks = new ArrayList<>();
+  private HeldClaims heldClaims;
   private Stage stage = Stage.COLLECTING;
   private boolean hasTimedOut;
 
-  ClaimRecovery(Replica leader, List<RequestIdentity> ownClaims) {
+  ClaimRecovery(Replica leader, HeldClaims ownClaims) {
     this.leader = leader;
     loop = leader.getLoop();
     term = leader.getTerm();
     configuration = leader.getRaft().configuration();
-    ownClaims.forEach(this::addClaim);
+    heldClaims = ownClaims;
     countedNodes.add(loop.getNodeId());
     answeredNodes.add(loop.getNodeId());
 
@@ -114,9 +111,7 @@ final class ClaimRecovery {
     }
     boolean isCurrent = reply.readBoolean();
     boolean hasReachedTerm = reply.readVarint() >= term;
-    while (reply.hasRemaining()) {
-      addClaim(RequestIdentity.decode(reply));
-    }
+    heldClaims = heldClaims.mergeWith(HeldClaims.decode(reply));
     if (isCurrent && hasReachedTerm) {
       countedNodes.add(node);
     }
@@ -124,10 +119,6 @@ final class ClaimRecovery {
       answeredNodes.add(node);
     }
     continueCollection(node);
-  }
-
-  private void addClaim(RequestIdentity identity) {
-    bodyHashesByKey.computeIfAbsent(identity.key(), _ -> new HashSet<>()).add(identity.bodyHash());
   }
 
   private void continueCollection(int node) {
@@ -141,7 +132,7 @@ final class ClaimRecovery {
         || (!hasTimedOut && configuration.voters().stream().anyMatch(this::isAnswerExpected))) {
       return;
     }
-    if (bodyHashesByKey.isEmpty()) {
+    if (heldClaims.claims().isEmpty()) {
       endRecovery(Stage.COMPLETE);
     } else {
       stage = Stage.LOGGING;
@@ -158,33 +149,17 @@ final class ClaimRecovery {
   /** Applies no admission control: the witnesses bound the number of claims. */
   private void logClaims() {
     if (stage == Stage.LOGGING) {
-      bodyHashesByKey.forEach(
-          (key, bodyHashes) ->
-              leader
-                  .getEvaluator()
-                  .claimKey(
-                      new RequestIdentity(
-                          ClaimHandler.getClaimKey(key), selectBodyHash(bodyHashes), 0)));
+      for (RequestIdentity claim : heldClaims.claims()) {
+        leader.getEvaluator().claimKey(ClaimHandler.toClaim(claim));
+      }
       endRecovery(Stage.COMPLETE);
     }
-  }
-
-  /**
-   * Of several bodies, at most one was granted, but it is unknown which. The id then goes to none
-   * of them, and the deciding shards still report the outcome of one that they have applied.
-   */
-  private static int selectBodyHash(Set<Integer> bodyHashes) {
-    int bodyHash = bodyHashes.iterator().next();
-    while (bodyHashes.size() > 1 && bodyHashes.contains(bodyHash)) {
-      bodyHash++;
-    }
-    return bodyHash;
   }
 
   /** The tasks run at the end of the cycle, because this may run within a callback of Raft. */
   private void endRecovery(Stage finalStage) {
     stage = finalStage;
-    bodyHashesByKey.clear();
+    heldClaims = HeldClaims.NONE;
     waitingTasks.forEach(loop::runAtCycleEnd);
     waitingTasks.clear();
   }

@@ -10,7 +10,6 @@ import io.raftgraph.graph.outcome.RequestIdentity;
 import io.raftgraph.graph.outcome.RequestKey;
 import io.raftgraph.graph.outcome.RequestOutcome;
 import io.raftgraph.protocol.wire.WireReader;
-import io.raftgraph.protocol.wire.WireWriter;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -20,8 +19,10 @@ import java.util.stream.Stream;
 
 /**
  * Holds in memory the claims that the replicas of one loop have voted for, until they are
- * committed. A new leader collects them ({@link ClaimRecovery}), so a claim with the votes of a
- * majority cannot lose against another body although it is not yet on any disk.
+ * committed. A new leader collects them ({@link ClaimRecovery}), so a granted claim cannot lose
+ * against another body although it is not yet on any disk.
+ *
+ * <p>In one round a replica votes for only one body of an uncommitted id, also across restarts.
  */
 final class ClaimWitness {
   /** Per shard. Further claims get no vote, and so wait for their commit. */
@@ -29,11 +30,8 @@ final class ClaimWitness {
 
   private static final long SWEEP_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(20);
 
-  /** The witness itself submits a claim that is uncommitted for this long. */
-  private static final long SUBMIT_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
-
-  /** Per shard and sweep. */
-  private static final int MAX_SUBMISSION_COUNT = 16;
+  /** A claim that is uncommitted for this long has probably not reached the leader. */
+  private static final long ROUND_REQUEST_DELAY_NS = TimeUnit.SECONDS.toNanos(1);
 
   private static final class HeldClaim {
     final RequestIdentity identity;
@@ -47,13 +45,30 @@ final class ClaimWitness {
     }
   }
 
+  /** Outlasts the shard's replica, which a repair or a move may close. */
+  private static final class ShardClaims {
+    final Map<RequestKey, HeldClaim> claimsByKey = new HashMap<>();
+    ClaimRound round = ClaimRound.NONE;
+
+    /** Whether {@link #round} began after this process, which so knows all of its own votes. */
+    boolean isRoundFresh;
+
+    long nextRoundRequestNs = Long.MIN_VALUE;
+
+    /** Returns false if {@code announcedRound} has ended. */
+    boolean enterRound(ClaimRound announcedRound) {
+      if (announcedRound.isAfter(round)) {
+        round = announcedRound;
+        claimsByKey.clear();
+      }
+      return announcedRound.equals(round);
+    }
+  }
+
   private final EngineLoop loop;
   private final Replicas replicas;
   private final long windowNs;
-
-  /** By shard. They outlast the replica, which a repair or a move may close. */
-  private final List<HashMap<RequestKey, HeldClaim>> claimsByShard;
-
+  private final List<ShardClaims> claimsByShard;
   private boolean isSweepScheduled;
 
   ClaimWitness(EngineLoop loop, Replicas replicas, Duration deduplicationWindow) {
@@ -61,46 +76,57 @@ final class ClaimWitness {
     this.replicas = replicas;
     windowNs = deduplicationWindow.toNanos();
     claimsByShard =
-        Stream.generate(HashMap<RequestKey, HeldClaim>::new)
-            .limit(loop.getTopology().getShardCount())
-            .toList();
-    loop.getMessenger().register(MessageType.WITNESS_CLAIM, this::onClaim);
+        Stream.generate(ShardClaims::new).limit(loop.getTopology().getShardCount()).toList();
+    loop.getMessenger()
+        .register(
+            MessageType.WITNESS_CLAIM, (sender, _, shard, body) -> onClaim(sender, shard, body));
     replicas.registerCallHandler(MessageType.LIST_HELD_CLAIMS, this::sendHeldClaims);
   }
 
-  /** Holds {@code identity} and returns true, unless another body's claim of its key is held. */
-  boolean holdClaim(int shard, RequestIdentity identity) {
-    Map<RequestKey, HeldClaim> claims = claimsByShard.get(shard);
-    if (claims.size() >= MAX_CLAIM_COUNT) {
+  /**
+   * Holds {@code identity} and returns true, unless {@code round} has ended or another body's claim
+   * of its key is held.
+   */
+  boolean holdClaim(int shard, ClaimRound round, RequestIdentity identity) {
+    ShardClaims claims = claimsByShard.get(shard);
+    if (!claims.enterRound(round) || claims.claimsByKey.size() >= MAX_CLAIM_COUNT) {
       return false;
     }
     scheduleSweep();
-    HeldClaim held = claims.putIfAbsent(identity.key(), new HeldClaim(identity, loop.getNowNs()));
+    HeldClaim held =
+        claims.claimsByKey.putIfAbsent(identity.key(), new HeldClaim(identity, loop.getNowNs()));
     return held == null || held.identity.bodyHash() == identity.bodyHash();
   }
 
   /** Requires that a claim of {@code key}, by any body, is committed. */
   void releaseClaim(int shard, RequestKey key) {
-    claimsByShard.get(shard).remove(key);
+    claimsByShard.get(shard).claimsByKey.remove(key);
   }
 
-  List<RequestIdentity> listClaims(int shard) {
-    return claimsByShard.get(shard).values().stream().map(held -> held.identity).toList();
+  HeldClaims listClaims(int shard) {
+    ShardClaims claims = claimsByShard.get(shard);
+    return new HeldClaims(
+        claims.round, claims.claimsByKey.values().stream().map(held -> held.identity).toList());
   }
 
-  private void onClaim(int senderNode, int senderLoop, int shard, WireReader body) {
+  private void onClaim(int senderNode, int shard, WireReader body) {
     Replica replica = replicas.get(shard);
     RequestIdentity identity = RequestIdentity.decode(body);
+    ClaimVotes.Ballot ballot = ClaimVotes.Ballot.decode(body);
     // The term of a recovering replica may be lower than one that it has voted in.
-    if (replica != null && replica.isCurrent() && holdClaim(shard, identity)) {
-      ClaimVotes.sendVote(loop, senderNode, senderLoop, body.readLong(), replica.getTerm(), false);
+    if (replica == null || !replica.isCurrent() || replica.getTerm() != ballot.round().term()) {
+      return;
+    }
+    if (!claimsByShard.get(shard).isRoundFresh) {
+      requestRound(shard);
+    } else if (holdClaim(shard, ballot.round(), identity)) {
+      ballot.sendVote(loop, senderNode);
     }
   }
 
   private void sendHeldClaims(Replica replica, Caller caller, WireReader request) {
-    WireWriter reply =
-        caller.reply().writeBoolean(replica.isCurrent()).writeVarint(replica.getTerm());
-    listClaims(replica.getShard()).forEach(identity -> identity.encode(reply));
+    listClaims(replica.getShard())
+        .encode(caller.reply().writeBoolean(replica.isCurrent()).writeVarint(replica.getTerm()));
   }
 
   private void scheduleSweep() {
@@ -113,7 +139,7 @@ final class ClaimWitness {
   private void sweepClaims() {
     isSweepScheduled = false;
     for (int shard = 0; shard < claimsByShard.size(); shard++) {
-      if (!claimsByShard.get(shard).isEmpty()) {
+      if (!claimsByShard.get(shard).claimsByKey.isEmpty()) {
         sweepShard(shard);
         scheduleSweep();
       }
@@ -123,8 +149,8 @@ final class ClaimWitness {
   private void sweepShard(int shard) {
     Replica replica = replicas.get(shard);
     long nowNs = loop.getNowNs();
-    int submissionCount = 0;
-    for (var claims = claimsByShard.get(shard).values().iterator(); claims.hasNext(); ) {
+    for (var claims = claimsByShard.get(shard).claimsByKey.values().iterator();
+        claims.hasNext(); ) {
       HeldClaim held = claims.next();
       if (nowNs < held.nextCheckNs) {
         continue;
@@ -132,11 +158,12 @@ final class ClaimWitness {
       long ageNs = nowNs - held.voteNs;
       if (ageNs > windowNs || (replica != null && isApplied(replica, held.identity))) {
         claims.remove();
-      } else if (ageNs < SUBMIT_INTERVAL_NS) {
-        held.nextCheckNs = nowNs + ageNs;
-      } else if (submissionCount++ < MAX_SUBMISSION_COUNT) {
-        held.nextCheckNs = nowNs + SUBMIT_INTERVAL_NS;
-        submitClaim(shard, held.identity);
+        continue;
+      }
+      held.nextCheckNs = nowNs + Math.min(ageNs, ROUND_REQUEST_DELAY_NS);
+      // The leader may still receive and grant the claim, until its round ends.
+      if (ageNs >= ROUND_REQUEST_DELAY_NS) {
+        requestRound(shard);
       }
     }
   }
@@ -148,19 +175,21 @@ final class ClaimWitness {
     return claim != null && claim.identity().bodyHash() == identity.bodyHash();
   }
 
-  /** The witness cannot tell whether the write has begun, so it must not just forget the claim. */
-  private void submitClaim(int shard, RequestIdentity identity) {
+  private void requestRound(int shard) {
+    ShardClaims claims = claimsByShard.get(shard);
+    if (loop.getNowNs() < claims.nextRoundRequestNs) {
+      return;
+    }
+    claims.nextRoundRequestNs = loop.getNowNs() + ROUND_REQUEST_DELAY_NS;
+    ShardCall call =
+        ShardCall.of(
+            _ -> {},
+            reply -> {
+              var _ = claims.enterRound(ClaimRound.decode(reply));
+              claims.isRoundFresh = true;
+            },
+            _ -> {});
     loop.getCalls()
-        .callLeader(
-            shard,
-            MessageType.CLAIM_ID,
-            loop.getNowNs() + SUBMIT_INTERVAL_NS,
-            ShardCall.of(
-                request -> {
-                  identity.encode(request);
-                  ClaimVotes.Ballot.NONE.encode(request);
-                },
-                _ -> releaseClaim(shard, identity.key()),
-                _ -> {}));
+        .callLeader(shard, MessageType.START_CLAIM_ROUND, claims.nextRoundRequestNs, call);
   }
 }

@@ -24,10 +24,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Detects a caller's {@code request_id} that is reused with mutations of other shards. Before the
- * write, the {@link ClaimHandler} of the id's home shard commits its body hash. A write waits for
- * that during a failover, and skips it only if the home shard has no working majority. With {@link
- * ClaimVotes} the write starts earlier, and only its response waits for the commit.
+ * Detects a caller's {@code request_id} that is reused with mutations of other shards. The {@link
+ * ClaimHandler} of the id's home shard commits its body hash. The write starts once {@link
+ * ClaimVotes} or that commit grant the claim, and its response waits for the commit. A write waits
+ * through a failover, and skips the claim only if the home shard has no working majority.
  */
 final class RequestIdClaims implements Topology.Listener {
   /** A write polls at least this often per timeout, so that it has time left after a skip. */
@@ -57,9 +57,9 @@ final class RequestIdClaims implements Topology.Listener {
 
   private final EngineLoop loop;
   private final ClaimVotes votes;
-  private final boolean usesVotes;
   private final List<Claim> claimsWithoutTimer = new ArrayList<>();
   private final Counter uncheckedCounter;
+  private final Counter revokedCounter;
 
   /** By home shard, from an unanswered claim until the next answer. */
   private final @Nullable Outage[] outages;
@@ -67,8 +67,8 @@ final class RequestIdClaims implements Topology.Listener {
   RequestIdClaims(EngineLoop loop) {
     this.loop = loop;
     votes = new ClaimVotes(loop);
-    usesVotes = loop.getSettings().get(Writes.CLAIM_VOTES);
     uncheckedCounter = loop.getMeterRegistry().counter("raftgraph.write.unchecked.request.ids");
+    revokedCounter = loop.getMeterRegistry().counter("raftgraph.write.revoked.claims");
     outages = new Outage[loop.getTopology().getShardCount()];
     loop.getCalls().register(MessageType.CLAIM_PING, (caller, _) -> caller.reply());
     loop.getTopology().addListener(this);
@@ -109,7 +109,7 @@ final class RequestIdClaims implements Topology.Listener {
             Math.min(PROBE_INTERVAL_NS, timeoutNs / MIN_POLL_COUNT),
             homeShard,
             identity);
-    if (usesVotes && outages[homeShard] == null) {
+    if (outages[homeShard] == null) {
       claim.ballot = votes.openBallot(homeShard, identity, operation::callShardsEarly);
     }
     claim.pollHomeShard(operation);
@@ -337,7 +337,9 @@ final class RequestIdClaims implements Topology.Listener {
 
     private void onReply(WireReader reply) {
       endOutage(homeShard);
-      resumeOperation(reply.readBoolean());
+      boolean isIdReused = reply.readBoolean();
+      votes.readQuorum(homeShard, reply);
+      resumeOperation(isIdReused);
     }
 
     private void onFailure(ErrorDetail error) {
@@ -359,6 +361,9 @@ final class RequestIdClaims implements Topology.Listener {
     private void resumeOperation(boolean isIdReused) {
       WriteOperation operation = takeOperation();
       if (operation != null) {
+        if (isIdReused && operation.hasStartedEarly()) {
+          revokedCounter.increment();
+        }
         operation.onClaimEnded(isIdReused);
       }
     }

@@ -107,6 +107,10 @@ final class WriteOperation {
     callShards(false);
   }
 
+  boolean hasStartedEarly() {
+    return hasStartedEarly;
+  }
+
   /** Continues after the claim was committed or skipped. */
   void onClaimEnded(boolean isIdReused) {
     if (hasStartedEarly) {

@@ -46,25 +46,10 @@ public final class Writes {
           "Edge changes per shard that their target shards have not saved; beyond it changes of edges to"
               + " the lagging shards get OVERLOADED.");
 
-  /**
-   * Shortens a write with a caller's {@code request_id} by 2 to 4 ms under load. It is off because
-   * a failover can then refuse both of two requests with one id, one of them after it has started.
-   * Turn it on if ids are not known to be unique, but are never reused concurrently. See
-   * journal/cheaper-writes.md.
-   */
-  static final Setting<Boolean> CLAIM_VOTES =
-      Setting.ofBoolean(
-          "write.claim_votes",
-          false,
-          "Starts a write once a majority of its home shard holds its request_id in memory, instead"
-              + " of after that commit. A failover may then refuse both of two concurrent requests"
-              + " with one id.");
-
   public static final List<Setting<?>> SETTINGS =
       List.of(
           DEDUPLICATION_WINDOW,
           DEDUPLICATION_MEMORY,
-          CLAIM_VOTES,
           Mirrors.SOURCE_WAIT_IDLE_TIMEOUT,
           DEFAULT_TIMEOUT,
           IN_FLIGHT_SIZE,

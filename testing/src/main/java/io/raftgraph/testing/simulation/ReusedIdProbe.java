@@ -11,14 +11,17 @@ import java.util.List;
 
 /**
  * Sends pairs of different writes with one {@code request_id}, mostly at the same time, and fails
- * the run if shards evaluate both. Their conditions never hold, so {@code CONDITION_FAILED} proves
- * an evaluation, and the graph stays as the other checkers expect it.
+ * the run if shards evaluate both or refuse both. Their conditions never hold, so {@code
+ * CONDITION_FAILED} proves an evaluation, and the graph stays as the other checkers expect it.
  */
 final class ReusedIdProbe {
   private static final int MAX_PENDING_PAIR_COUNT = 32;
   private static final long INTERVAL_NS = 20 * Scheduler.MILLISECOND_NS;
 
   private static final long PAIR_TIMEOUT_NS = 4 * Scheduler.SECOND_NS;
+
+  /** The longer one outlasts a failover, so that a granted claim meets the next leader. */
+  private static final List<Integer> TIMEOUTS_MS = List.of(Clients.REQUEST_TIMEOUT_MS, 3000, 3000);
 
   private static final List<Long> MEAN_GAPS_NS =
       List.of(100 * Scheduler.MICROSECOND_NS, 5 * Scheduler.MILLISECOND_NS, 2 * INTERVAL_NS);
@@ -29,6 +32,9 @@ final class ReusedIdProbe {
   private int pairCount;
   private int pendingPairCount;
   private boolean isStopped;
+  private long revokedClaimCount;
+  private long exitCount;
+  private long lastExitNs = Long.MIN_VALUE;
 
   /**
    * @param keepsMajorities whether only a minority of the machines has faults. Otherwise a process
@@ -42,6 +48,7 @@ final class ReusedIdProbe {
 
   void start() {
     if (!isStopped) {
+      checkRevokedClaims();
       sendPair();
       scheduler.scheduleRandomly(INTERVAL_NS, this::start);
     }
@@ -49,6 +56,29 @@ final class ReusedIdProbe {
 
   void stop() {
     isStopped = true;
+  }
+
+  /** Unlike the pairs' results, this needs no excuse for writes that skip their claim. */
+  private void checkRevokedClaims() {
+    if (cluster.exitCount != exitCount) {
+      exitCount = cluster.exitCount;
+      lastExitNs = scheduler.getNowNs();
+    }
+    long count =
+        cluster.getProcesses().stream()
+            .mapToLong(
+                process ->
+                    (long)
+                        process
+                            .getMeterRegistry()
+                            .counter("raftgraph.write.revoked.claims")
+                            .count())
+            .sum();
+    if (count > revokedClaimCount
+        && (keepsMajorities || scheduler.getNowNs() > lastExitNs + PAIR_TIMEOUT_NS)) {
+      throw new PromiseViolation("reuse", "another body has committed the id of a granted claim");
+    }
+    revokedClaimCount = count;
   }
 
   private void sendPair() {
@@ -62,9 +92,11 @@ final class ReusedIdProbe {
     }
   }
 
-  private static WriteRequest createRequest(String requestId, String keyPrefix) {
+  private WriteRequest createRequest(String requestId, String keyPrefix) {
     WriteRequest.Builder request =
-        WriteRequest.newBuilder().setRequestId(requestId).setTimeoutMs(Clients.REQUEST_TIMEOUT_MS);
+        WriteRequest.newBuilder()
+            .setRequestId(requestId)
+            .setTimeoutMs(scheduler.drawElement(TIMEOUTS_MS));
     request
         .addMutationsBuilder()
         .getPutVertexBuilder()
@@ -111,6 +143,9 @@ final class ReusedIdProbe {
       cluster.coverage.increment("reused_id.evaluated_requests." + evaluatedCount);
       if (evaluatedCount == 2 && countExcuses() == initialExcuseCount) {
         throw new PromiseViolation("reuse", "shards evaluated both requests with id", requestId);
+      }
+      if (finalCodes.stream().allMatch(ErrorCode.REQUEST_ID_REUSED::equals)) {
+        throw new PromiseViolation("reuse", "shards refused both requests with id", requestId);
       }
       pendingPairCount--;
     }

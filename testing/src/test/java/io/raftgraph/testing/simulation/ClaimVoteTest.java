@@ -10,31 +10,32 @@ import io.raftgraph.graph.outcome.RequestKey;
 import io.raftgraph.protocol.v1.WriteRequest;
 import io.raftgraph.protocol.v1.WriteResponse;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The home shard's leader cannot replicate, but still votes. The deciding shard is healthy. */
 final class ClaimVoteTest {
-  private static final Map<String, String> WITH_VOTES = Map.of("write.claim_votes", "true");
   private static final int HOME_SHARD = 0;
-  private static final String REQUEST_ID = findRequestId();
+  private static final int WARM_UP_WRITE_COUNT = 60;
+  private static final String REQUEST_ID = findRequestIds("pay-").findFirst().orElseThrow();
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void writeStartsBeforeTheClaimIsCommittedButIsAnsweredAfterwards(boolean usesVotes) {
-    try (BlockingCluster cluster =
-        new BlockingCluster(1, Map.of("write.claim_votes", String.valueOf(usesVotes)))) {
+  @Test
+  void writeStartsBeforeTheClaimIsCommittedButIsAnsweredAfterwards() {
+    try (BlockingCluster cluster = new BlockingCluster(1, Map.of())) {
       int homeNode = cutHomeLeader(cluster);
       int shard = findShardLedElsewhere(cluster, homeNode);
 
       CompletableFuture<byte[]> write = cluster.send(homeNode, createRequest(shard, "first"));
       cluster.runFor(Duration.ofMillis(50));
 
-      assertThat(cluster.getChanges(shard)).hasSize(usesVotes ? 1 : 0);
+      assertThat(cluster.getChanges(shard)).hasSize(1);
       assertThat(write).isNotDone();
       cluster.runUntil(write::isDone);
       assertThat(write).isCompleted();
@@ -46,7 +47,7 @@ final class ClaimVoteTest {
   @ValueSource(ints = {0, 60_000})
   void idStaysClaimedAfterACrashOfItsLeaderAndCoordinator(int downtimeMs) {
     for (int seed = 1; seed <= 4; seed++) {
-      try (BlockingCluster cluster = new BlockingCluster(seed, WITH_VOTES)) {
+      try (BlockingCluster cluster = new BlockingCluster(seed, Map.of())) {
         int homeNode = cutHomeLeader(cluster);
         int shard = findShardLedElsewhere(cluster, homeNode);
         var _ = cluster.send(homeNode, createRequest(shard, "first"));
@@ -61,11 +62,10 @@ final class ClaimVoteTest {
     }
   }
 
-  /** Each survivor holds one body, and neither knows which one the leader had granted. */
   @ParameterizedTest
   @ValueSource(strings = {"a", "b", "c", "d", "e", "f"})
-  void secondBodyThatAnotherWitnessHoldsIsRefused(String secondLabel) {
-    try (BlockingCluster cluster = new BlockingCluster(1, WITH_VOTES)) {
+  void secondBodyIsRefusedAfterAFailover(String secondLabel) {
+    try (BlockingCluster cluster = new BlockingCluster(1, Map.of())) {
       int homeNode = cutHomeLeader(cluster);
       int shard = findShardLedElsewhere(cluster, homeNode);
       int firstWitness = homeNode % BlockingCluster.NODE_COUNT + 1;
@@ -87,9 +87,56 @@ final class ClaimVoteTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100, 300, 1000, 5000})
+  void exactlyOneOfTwoConcurrentRequestsSucceedsDuringAFailover(int crashDelayUs) {
+    try (BlockingCluster cluster = new BlockingCluster(crashDelayUs, Map.of())) {
+      int homeNode = cutHomeLeader(cluster);
+      int firstNode = homeNode % BlockingCluster.NODE_COUNT + 1;
+      int secondNode = firstNode % BlockingCluster.NODE_COUNT + 1;
+      List<CompletableFuture<byte[]>> writes =
+          List.of(
+              cluster.send(firstNode, createRequest(1, "first")),
+              cluster.send(secondNode, createRequest(2, "second")));
+      cluster.runFor(Duration.of(crashDelayUs, ChronoUnit.MICROS));
+
+      cluster.crashNode(homeNode, Duration.ofMinutes(1));
+      cluster.runUntil(() -> writes.stream().allMatch(CompletableFuture::isDone));
+
+      assertThat(writes).filteredOn(CompletableFuture::isCompletedExceptionally).hasSize(1);
+      assertThat(cluster.getChanges(1).size() + cluster.getChanges(2).size()).isEqualTo(1);
+    }
+  }
+
+  /** Only the cut-off leader still holds the granted body. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  void restartedWitnessHoldsNoSecondBodyInTheSameRound(int seed) {
+    try (BlockingCluster cluster = new BlockingCluster(seed, Map.of())) {
+      int homeNode = cutHomeLeader(cluster);
+      int shard = findShardLedElsewhere(cluster, homeNode);
+      var _ = cluster.send(homeNode, createRequest(shard, "first"));
+      cluster.runUntil(() -> !cluster.getChanges(shard).isEmpty());
+
+      IntStream.rangeClosed(1, BlockingCluster.NODE_COUNT)
+          .filter(node -> node != homeNode)
+          .forEach(node -> cluster.crashNode(node, Duration.ZERO));
+      int otherShard = shard % (BlockingCluster.SHARD_COUNT - 1) + 1;
+      for (int attempt = 0; attempt < 10; attempt++) {
+        cluster.runFor(Duration.ofMillis(10));
+        var _ = cluster.send(homeNode, createRequest(otherShard, "second"));
+      }
+      cluster.runFor(Duration.ofSeconds(2));
+      cluster.healNetwork();
+
+      assertReused(
+          cluster, homeNode % BlockingCluster.NODE_COUNT + 1, createRequest(HOME_SHARD, "second"));
+    }
+  }
+
   @Test
   void deposedLeaderStartsNoWrite() {
-    try (BlockingCluster cluster = new BlockingCluster(1, WITH_VOTES)) {
+    try (BlockingCluster cluster = new BlockingCluster(1, Map.of())) {
       int homeNode = cutHomeLeader(cluster);
       int shard = findShardLedElsewhere(cluster, homeNode);
       cluster.resetConnections(homeNode);
@@ -106,9 +153,19 @@ final class ClaimVoteTest {
     }
   }
 
-  /** Returns the node that leads the home shard. */
+  /** Returns the node that leads the home shard, once every loop knows that shard's witness. */
   private static int cutHomeLeader(BlockingCluster cluster) {
     cluster.runFor(Duration.ofSeconds(2));
+    List<String> warmUpIds = findRequestIds("warm-up-").limit(WARM_UP_WRITE_COUNT).toList();
+    for (int index = 0; index < warmUpIds.size(); index++) {
+      WriteRequest.Builder request =
+          WriteRequest.newBuilder()
+              .setRequestId(warmUpIds.get(index))
+              .addMutations(
+                  Mutations.deleteEdge(
+                      findVertex("absent", 1), "paid", findVertex("absent", 2), "absent"));
+      write(cluster, index % BlockingCluster.NODE_COUNT + 1, request.build());
+    }
     int homeNode = cluster.findLeader(HOME_SHARD).orElseThrow();
     var _ =
         cluster.cluster.network.cutReplication(
@@ -123,17 +180,15 @@ final class ClaimVoteTest {
         .orElseThrow();
   }
 
-  private static String findRequestId() {
+  private static Stream<String> findRequestIds(String prefix) {
     return IntStream.iterate(0, number -> number + 1)
-        .mapToObj(number -> "pay-" + number)
+        .mapToObj(number -> prefix + number)
         .filter(
             id -> {
               RequestKey key = RequestKey.of("", id.getBytes(UTF_8));
               return Math.floorMod(key.high() ^ key.low(), BlockingCluster.SHARD_COUNT)
                   == HOME_SHARD;
-            })
-        .findFirst()
-        .orElseThrow();
+            });
   }
 
   private static WriteRequest createRequest(int shard, String label) {
