@@ -93,7 +93,11 @@ class StatementCompilerTest {
       MATCH (a) REMOVE a:x => use a property
       CREATE (:x:y) => several labels
       MATCH (a) SET a['x'] = 1 => dynamic property
-      CALL { CREATE () } IN TRANSACTIONS => CALL IN TRANSACTIONS
+      CREATE () WITH 1 AS x CALL { CREATE () } IN TRANSACTIONS => after a writing clause
+      CALL { CALL { CREATE () } IN TRANSACTIONS } => inside a subquery
+      CALL { CREATE () } IN TRANSACTIONS RETURN 1 AS x UNION RETURN 2 AS x => in a UNION
+      CALL { CREATE () } IN 2 CONCURRENT TRANSACTIONS => IN CONCURRENT TRANSACTIONS
+      CALL { CREATE () } IN TRANSACTIONS ON ERROR CONTINUE => ON ERROR CONTINUE
       OPTIONAL CALL () { RETURN 1 AS x } RETURN x => OPTIONAL CALL
       RETURN COLLECT { RETURN 1 } => COLLECT {}
       RETURN 1 IS :: INTEGER => type predicate

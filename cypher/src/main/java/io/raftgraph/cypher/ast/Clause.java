@@ -19,8 +19,13 @@ public sealed interface Clause {
 
   record Return(Projection projection, Position position) implements Clause {}
 
-  /** {@code CALL { ... }}. Without {@code imports}, a leading {@code WITH} imports variables. */
-  record Call(@Nullable Imports imports, Query query, Position position) implements Clause {}
+  /**
+   * {@code CALL { ... }}. Without {@code imports}, a leading {@code WITH} imports variables. With
+   * {@code batchSize}, it is {@code IN TRANSACTIONS} of that many rows.
+   */
+  record Call(
+      @Nullable Imports imports, Query query, @Nullable Expression batchSize, Position position)
+      implements Clause {}
 
   record Create(List<PathPattern> patterns, Position position) implements Clause {}
 

@@ -8,6 +8,7 @@ import io.raftgraph.cypher.error.ErrorKind;
 import io.raftgraph.cypher.plan.Notification;
 import io.raftgraph.cypher.plan.Plan;
 import io.raftgraph.cypher.plan.PlanPrinter;
+import io.raftgraph.cypher.semantic.BoundClause;
 import io.raftgraph.cypher.semantic.BoundQuery;
 import io.raftgraph.cypher.transaction.Transaction;
 import java.time.DateTimeException;
@@ -39,6 +40,13 @@ public final class CompiledStatement {
   /** Returns whether the statement has a writing clause, and so needs the permission to write. */
   public boolean isWriting() {
     return plan.statement().query().writes();
+  }
+
+  /** Returns whether it has {@code IN TRANSACTIONS}, and so needs a transaction of its own. */
+  public boolean commitsBatches() {
+    return isWriting()
+        && plan.statement().query().branches().getFirst().stream()
+            .anyMatch(BoundClause::commitsBatches);
   }
 
   /** Returns whether the statement scans, and so should have a lower priority than others. */

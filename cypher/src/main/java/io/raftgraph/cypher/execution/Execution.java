@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.raftgraph.cypher.budget.Budget;
 import io.raftgraph.cypher.function.Environment;
 import io.raftgraph.cypher.function.RegularExpression;
+import io.raftgraph.cypher.graph.SchemaName;
 import io.raftgraph.cypher.semantic.Term;
 import io.raftgraph.cypher.transaction.GraphReader;
 import io.raftgraph.cypher.transaction.GraphWriter;
@@ -51,6 +52,10 @@ final class Execution implements Environment {
 
   GraphWriter getWriter() {
     return writer;
+  }
+
+  void commitBatch(int rowCount) {
+    transaction.commitBatch(reader, rowCount, budget);
   }
 
   Object getParameter(String name) {
@@ -103,6 +108,11 @@ final class Execution implements Environment {
   @Override
   public void requireNotDeleted(VertexId vertex) {
     reader.requireNotDeleted(vertex);
+  }
+
+  @Override
+  public List<String> listLabels(SchemaName.Kind kind) {
+    return reader.listLabels(kind);
   }
 
   @Override

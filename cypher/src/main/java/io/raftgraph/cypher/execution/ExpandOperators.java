@@ -115,7 +115,7 @@ final class ExpandOperators {
           for (Edge edge : edges) {
             if ((!link.labels().isEmpty() && !link.labels().contains(edge.id().label()))
                 || HopReader.isUsed(edge, step.otherEdgeSlots(), row)
-                || execution.getReader().isDeleted(edge.id())) {
+                || !execution.getReader().containsEdge(edge)) {
               return;
             }
           }

@@ -87,7 +87,7 @@ final class ResultWriter {
   private ResultElement.ResultEdge toEdge(Edge edge) {
     return new ResultElement.ResultEdge(
         edge.id(),
-        execution.getReader().isDeleted(edge.id()) ? Map.of() : execution.getProperties(edge));
+        execution.getReader().containsEdge(edge) ? execution.getProperties(edge) : Map.of());
   }
 
   /** Unlike those of an edge, the properties of a vertex are not part of its estimated size. */

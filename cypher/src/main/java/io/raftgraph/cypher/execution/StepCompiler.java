@@ -58,7 +58,10 @@ final class StepCompiler {
       case Step.Merge merge ->
           WriteOperators.createMerge(compile(merge.match()), merge.merge(), terms);
       case Step.CallWriting call ->
-          WriteOperators.createCall(compile(call.steps()), call.returnsRows());
+          WriteOperators.createCall(
+              compile(call.steps()),
+              call.returnsRows(),
+              call.batchSize() == null ? null : terms.compile(call.batchSize()));
     };
   }
 }

@@ -17,6 +17,7 @@ import io.raftgraph.cypher.value.VertexId;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The operators that write. Each holds all its input before it writes, and all its output until it
@@ -70,23 +71,43 @@ final class WriteOperators {
         });
   }
 
-  static RowOperator createCall(Pipeline pipeline, boolean returnsRows) {
+  /** With {@code batchSize}, it commits after that many rows each, and after the last. */
+  static RowOperator createCall(
+      Pipeline pipeline, boolean returnsRows, @Nullable Evaluator batchSize) {
     return createEager(
         (input, output, execution) -> {
-          for (Row row : input) {
-            pipeline.run(
-                execution,
-                List.of(row),
-                result -> {
-                  if (returnsRows) {
-                    output.add(new Row(result.slots(), row.group()));
-                  }
-                });
-            if (!returnsRows) {
-              output.getRows().add(row);
+          int rowsPerBatch =
+              batchSize == null || input.isEmpty()
+                  ? input.size()
+                  : toBatchSize(batchSize.evaluate(input.getFirst().slots(), execution));
+          for (int start = 0; start < input.size(); start += rowsPerBatch) {
+            List<Row> batch = input.subList(start, Math.min(input.size(), start + rowsPerBatch));
+            for (Row row : batch) {
+              pipeline.run(
+                  execution,
+                  List.of(row),
+                  result -> {
+                    if (returnsRows) {
+                      output.add(new Row(result.slots(), row.group()));
+                    }
+                  });
+              if (!returnsRows) {
+                output.getRows().add(row);
+              }
+            }
+            if (batchSize != null) {
+              execution.commitBatch(batch.size());
             }
           }
         });
+  }
+
+  private static int toBatchSize(Object value) {
+    if (!(value instanceof Long rowCount) || rowCount < 1) {
+      throw new CypherException(
+          ErrorKind.ARGUMENT_ERROR, "The row count of IN TRANSACTIONS must be a positive integer");
+    }
+    return (int) Math.min(rowCount, Integer.MAX_VALUE / 2);
   }
 
   private static RowOperator createEager(Writer writer) {

@@ -1,8 +1,10 @@
 package io.raftgraph.cypher.function;
 
 import io.raftgraph.cypher.budget.Budget;
+import io.raftgraph.cypher.graph.SchemaName;
 import io.raftgraph.cypher.value.VertexId;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 
@@ -19,6 +21,9 @@ public interface Environment {
 
   /** Throws if this transaction has deleted {@code vertex}. */
   void requireNotDeleted(VertexId vertex);
+
+  /** Returns the sorted labels of all vertices or of all edges. */
+  List<String> listLabels(SchemaName.Kind kind);
 
   enum TimeSource {
     TRANSACTION,

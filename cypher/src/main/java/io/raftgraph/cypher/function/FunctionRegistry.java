@@ -18,6 +18,7 @@ public final class FunctionRegistry {
     NumberFunctions.register(BUILT_IN);
     ConversionFunctions.register(BUILT_IN);
     TemporalFunctions.register(BUILT_IN);
+    Procedure.register(BUILT_IN);
   }
 
   private final Map<String, ScalarFunction> functions = new HashMap<>();

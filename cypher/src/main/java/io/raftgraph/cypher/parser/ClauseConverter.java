@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import org.antlr.v4.runtime.ParserRuleContext;
+import org.jspecify.annotations.Nullable;
 import org.neo4j.cypher.internal.parser.v5.Cypher5Parser.AddPropContext;
 import org.neo4j.cypher.internal.parser.v5.Cypher5Parser.CallClauseContext;
 import org.neo4j.cypher.internal.parser.v5.Cypher5Parser.ClauseContext;
@@ -37,13 +38,17 @@ import org.neo4j.cypher.internal.parser.v5.Cypher5Parser.SetDynamicPropContext;
 import org.neo4j.cypher.internal.parser.v5.Cypher5Parser.SetPropContext;
 import org.neo4j.cypher.internal.parser.v5.Cypher5Parser.SetPropsContext;
 import org.neo4j.cypher.internal.parser.v5.Cypher5Parser.SingleQueryContext;
+import org.neo4j.cypher.internal.parser.v5.Cypher5Parser.StatementContext;
 import org.neo4j.cypher.internal.parser.v5.Cypher5Parser.SubqueryClauseContext;
+import org.neo4j.cypher.internal.parser.v5.Cypher5Parser.SubqueryInTransactionsParametersContext;
 import org.neo4j.cypher.internal.parser.v5.Cypher5Parser.SubqueryScopeContext;
 import org.neo4j.cypher.internal.parser.v5.Cypher5Parser.UnwindClauseContext;
 import org.neo4j.cypher.internal.parser.v5.Cypher5Parser.WithClauseContext;
 
 /** Converts the queries and clauses of one statement. */
 final class ClauseConverter {
+  private static final long DEFAULT_BATCH_SIZE = 1000;
+
   private final ExpressionConverter expressions = new ExpressionConverter(this::convertQuery);
   private final PatternConverter patterns = new PatternConverter(expressions::convertProperties);
 
@@ -58,7 +63,17 @@ final class ClauseConverter {
     for (SingleQueryContext branch : context.singleQuery()) {
       List<Clause> clauses = new ArrayList<>();
       for (ClauseContext clause : branch.clause()) {
-        clauses.add(convertClause(clause));
+        if (clause.getChild(0) instanceof CallClauseContext call) {
+          boolean isStandalone =
+              branch.clause().size() == 1
+                  && context.singleQuery().size() == 1
+                  && context.getParent() instanceof StatementContext;
+          clauses.addAll(
+              ProcedureConverter.convertCall(
+                  call, expressions.convertWhere(call.whereClause()), isStandalone));
+        } else {
+          clauses.add(convertClause(clause));
+        }
       }
       branches.add(clauses);
     }
@@ -100,11 +115,6 @@ final class ClauseConverter {
       case DeleteClauseContext delete ->
           new Clause.Delete(
               delete.DETACH() != null, expressions.convertAll(delete.expression()), position);
-      case CallClauseContext call ->
-          throw new CypherException(
-              ErrorKind.PROCEDURE_NOT_FOUND,
-              "There is no procedure " + CypherException.quote(call.procedureName().getText()),
-              position);
       case LoadCSVClauseContext _ -> throw Syntax.createUnsupported("LOAD CSV", context);
       case OrderBySkipLimitClauseContext _ ->
           throw Syntax.createUnsupported(
@@ -117,8 +127,6 @@ final class ClauseConverter {
 
   private Clause convertCall(SubqueryClauseContext context) {
     Syntax.refuseIfPresent(context.OPTIONAL(), "OPTIONAL CALL", context);
-    Syntax.refuseIfPresent(
-        context.subqueryInTransactionsParameters(), "CALL IN TRANSACTIONS", context);
     SubqueryScopeContext scope = context.subqueryScope();
     Clause.Imports imports =
         scope == null
@@ -127,7 +135,29 @@ final class ClauseConverter {
                 scope.TIMES() != null,
                 scope.variable().stream().map(ExpressionConverter::convertVariable).toList());
     return new Clause.Call(
-        imports, convertQuery(context.regularQuery()), Syntax.getPosition(context));
+        imports,
+        convertQuery(context.regularQuery()),
+        convertBatchSize(context.subqueryInTransactionsParameters()),
+        Syntax.getPosition(context));
+  }
+
+  private @Nullable Expression convertBatchSize(
+      @Nullable SubqueryInTransactionsParametersContext context) {
+    if (context == null) {
+      return null;
+    }
+    Syntax.refuseIfPresent(context.CONCURRENT(), "IN CONCURRENT TRANSACTIONS", context);
+    Syntax.refuseIfPresent(
+        context.subqueryInTransactionsReportParameters(0), "REPORT STATUS", context);
+    Syntax.refuseIfPresent(
+        context.subqueryInTransactionsBatchParameters(1), "A second OF ... ROWS", context);
+    if (context.subqueryInTransactionsErrorParameters().stream()
+        .anyMatch(behavior -> behavior.FAIL() == null)) {
+      throw Syntax.createUnsupported("ON ERROR CONTINUE or BREAK", context);
+    }
+    return context.subqueryInTransactionsBatchParameters().isEmpty()
+        ? new Expression.Literal(DEFAULT_BATCH_SIZE, Syntax.getPosition(context))
+        : expressions.convert(context.subqueryInTransactionsBatchParameters(0).expression());
   }
 
   private Clause convertMerge(MergeClauseContext context) {

@@ -90,9 +90,12 @@ public final class Planner implements PipelineBuilder.StatementContext {
       case BoundClause.Projection projection -> planProjection(projection, pipeline);
       case BoundClause.Call call -> {
         List<Step> steps = planQuery(call.query(), boundSlots, List.of());
+        if (call.batchSize() != null) {
+          pipeline.planSubqueries(call.batchSize(), false);
+        }
         pipeline.add(
             call.query().writes()
-                ? new Step.CallWriting(steps, !call.query().columns().isEmpty())
+                ? new Step.CallWriting(steps, !call.query().columns().isEmpty(), call.batchSize())
                 : new Step.Apply(steps, false));
         call.query().getColumnSlots().forEach(boundSlots::set);
       }

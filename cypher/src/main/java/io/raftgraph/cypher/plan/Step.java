@@ -96,7 +96,8 @@ public sealed interface Step {
 
   record Merge(List<Step> match, BoundClause.Merge merge) implements Step {}
 
-  record CallWriting(List<Step> steps, boolean returnsRows) implements Step {}
+  record CallWriting(List<Step> steps, boolean returnsRows, @Nullable Term batchSize)
+      implements Step {}
 
   /** If {@code bound}, the step checks the vertex in {@code slot} and does not assign it. */
   record Endpoint(int slot, boolean bound) {}

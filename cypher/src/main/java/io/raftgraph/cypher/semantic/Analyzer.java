@@ -65,6 +65,11 @@ public final class Analyzer {
             ? branches.getFirst().columns()
             : unifyColumns(branches, query.branches().getFirst().getLast().position());
     List<List<BoundClause>> clauses = branches.stream().map(Branch::clauses).toList();
+    if (clauses.size() > 1
+        && clauses.stream().flatMap(List::stream).anyMatch(BoundClause::commitsBatches)) {
+      throw CypherException.createUnsupported(
+          "CALL IN TRANSACTIONS in a UNION", query.branches().getFirst().getFirst().position());
+    }
     return new BoundQuery(
         clauses,
         query.distinct(),
@@ -121,7 +126,10 @@ public final class Analyzer {
         case Clause.Match match ->
             bound.add(new MatchBinder(symbols, expressions, scope).bind(match));
         case Clause.Unwind unwind -> bound.add(bindUnwind(unwind, scope));
-        case Clause.Call call -> bound.add(bindCall(call, scope));
+        case Clause.Call call -> {
+          checkBatching(call, bound, usage);
+          bound.add(bindCall(call, scope));
+        }
         case Clause.Create create -> bound.add(updates.bindCreate(create, scope));
         case Clause.Merge merge -> bound.add(updates.bindMerge(merge, scope));
         case Clause.SetProperties set ->
@@ -197,7 +205,24 @@ public final class Analyzer {
     query
         .columns()
         .forEach(column -> scope.declareNew(column.name(), column.slot(), call.position()));
-    return new BoundClause.Call(query);
+    Term batchSize =
+        call.batchSize() == null
+            ? null
+            : expressions
+                .bind(call.batchSize(), StaticType.INTEGER, new Scope(symbols, Map.of()))
+                .term();
+    return new BoundClause.Call(query, batchSize);
+  }
+
+  /** A batch commits the whole buffer, which must therefore hold no other clause's writes. */
+  private static void checkBatching(Clause.Call call, List<BoundClause> earlier, Usage usage) {
+    if (call.batchSize() != null
+        && (usage != Usage.STATEMENT
+            || earlier.stream()
+                .anyMatch(clause -> isWriting(clause) && !clause.commitsBatches()))) {
+      throw CypherException.createUnsupported(
+          "CALL IN TRANSACTIONS inside a subquery or after a writing clause", call.position());
+    }
   }
 
   private Scope createCallScope(Clause.@Nullable Imports imports, Clause first, Scope outer) {

@@ -10,6 +10,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A checked clause. */
 public sealed interface BoundClause {
+  default boolean commitsBatches() {
+    return this instanceof Call call && call.batchSize() != null;
+  }
+
   /** Labels and property maps of the patterns are among {@code predicates}, which must all hold. */
   record Match(boolean optional, List<Chain> chains, List<Term> predicates)
       implements BoundClause {}
@@ -31,7 +35,8 @@ public sealed interface BoundClause {
     }
   }
 
-  record Call(BoundQuery query) implements BoundClause {}
+  /** With {@code batchSize}, the writes are committed after that many rows each. */
+  record Call(BoundQuery query, @Nullable Term batchSize) implements BoundClause {}
 
   record Merge(Match match, List<Update> creation, List<Update> onCreate, List<Update> onMatch)
       implements BoundClause {}

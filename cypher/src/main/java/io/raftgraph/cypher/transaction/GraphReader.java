@@ -21,7 +21,6 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -54,10 +53,13 @@ public final class GraphReader {
   private final Graph graph;
   private final WriteBuffer buffer;
   private final VertexCache cache;
+  private final CommittedBatches batches;
   private final Budget budget;
   private boolean sawHiddenProperty;
 
-  GraphReader(Graph graph, WriteBuffer buffer, VertexCache cache, Budget budget) {
+  GraphReader(
+      Graph graph, WriteBuffer buffer, VertexCache cache, CommittedBatches batches, Budget budget) {
+    this.batches = batches;
     this.graph = graph;
     this.buffer = buffer;
     this.cache = cache;
@@ -122,8 +124,9 @@ public final class GraphReader {
     return buffer.isDeleted(id);
   }
 
-  public boolean isDeleted(EdgeId id) {
-    return buffer.isDeleted(id);
+  /** Returns false if this transaction, or one of its committed batches, has deleted it. */
+  public boolean containsEdge(Edge edge) {
+    return findCurrent(edge) != null;
   }
 
   @Nullable Vertex findVertex(VertexId id) {
@@ -212,11 +215,28 @@ public final class GraphReader {
   }
 
   Edge getCurrent(Edge edge) {
-    if (buffer.isDeleted(edge.id())) {
+    Edge current = findCurrent(edge);
+    if (current == null) {
       throw new CypherException(
           ErrorKind.ENTITY_NOT_FOUND, "The relationship was deleted in this transaction");
     }
-    return Objects.requireNonNullElse(buffer.findEdge(edge.id()), edge);
+    return current;
+  }
+
+  @Nullable Edge findCurrent(Edge edge) {
+    if (buffer.isDeleted(edge.id())) {
+      return null;
+    }
+    Edge written = buffer.findEdge(edge.id());
+    return written != null ? written : batches.findCurrent(edge, budget);
+  }
+
+  boolean isDeletedByBatch(VertexId id) {
+    return batches.hasDeleted(id) && !buffer.isDeleted(id) && !containsVertex(id);
+  }
+
+  void clearCache() {
+    cache.clear();
   }
 
   public void requireNotDeleted(VertexId id) {

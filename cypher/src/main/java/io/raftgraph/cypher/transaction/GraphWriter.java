@@ -135,14 +135,18 @@ public final class GraphWriter {
   }
 
   public void deleteEdge(Edge edge) {
-    if (!buffer.isDeleted(edge.id())) {
-      buffer.putEdge(edge.id(), edge.version(), null, estimateBytes(edge.id().key(), Map.of()));
+    Edge current = reader.findCurrent(edge);
+    if (current != null) {
+      buffer.putEdge(edge.id(), current.version(), null, estimateBytes(edge.id().key(), Map.of()));
       edgesDeleted++;
     }
   }
 
   /** Without {@code detach}, the commit fails unless the vertex's edges are deleted by then. */
   public void deleteVertex(VertexId id, boolean detach) {
+    if (reader.isDeletedByBatch(id)) {
+      return;
+    }
     long storedVersion = 0;
     if (!buffer.isDeleted(id)) {
       storedVersion = requireVertex(id).version();

@@ -22,6 +22,7 @@ public final class Transaction {
   private final boolean allowPartial;
   private final Instant startTime;
   private final WriteBuffer buffer = new WriteBuffer();
+  private final CommittedBatches batches;
   private boolean open = true;
 
   /** {@code random} generates keys, so its sequences must differ between transactions and nodes. */
@@ -31,6 +32,7 @@ public final class Transaction {
     this.clock = clock;
     this.random = random;
     this.allowPartial = allowPartial;
+    batches = new CommittedBatches(graph);
     startTime = clock.instant();
   }
 
@@ -56,12 +58,27 @@ public final class Transaction {
       boolean writes, Budget budget, BiFunction<GraphReader, GraphWriter, T> statement) {
     close();
     GraphReader reader =
-        new GraphReader(graph, buffer, new VertexCache(graph, budget, writes), budget);
-    T result =
-        statement.apply(
-            reader, new GraphWriter(reader, buffer, random, startTime.toEpochMilli(), budget));
-    open = true;
-    return result;
+        new GraphReader(graph, buffer, new VertexCache(graph, budget, writes), batches, budget);
+    try {
+      T result =
+          statement.apply(
+              reader, new GraphWriter(reader, buffer, random, startTime.toEpochMilli(), budget));
+      open = true;
+      return result;
+    } catch (CypherException e) {
+      throw batches.describeFailure(e);
+    }
+  }
+
+  /**
+   * Commits the writes of {@code rowCount} rows of the running statement, whose view is {@code
+   * reader}. They need not be atomic.
+   */
+  public void commitBatch(GraphReader reader, int rowCount, Budget budget) {
+    sendWrites(true, budget);
+    batches.addBatch(buffer, rowCount, budget);
+    buffer.clear();
+    reader.clearCache();
   }
 
   /**
@@ -70,18 +87,26 @@ public final class Transaction {
    */
   public void commit(Budget budget) {
     close();
-    List<Mutation> mutations = buffer.toMutations();
+    try {
+      sendWrites(allowPartial, budget);
+    } catch (CypherException e) {
+      throw batches.describeFailure(e);
+    }
+  }
+
+  private void sendWrites(boolean mayBePartial, Budget budget) {
+    List<Mutation> mutations = buffer.isEmpty() ? List.of() : buffer.toMutations();
     if (mutations.isEmpty()) {
       return;
     }
     long decidingVertexCount =
         mutations.stream().map(Mutation::getDecidingVertex).distinct().count();
-    if (decidingVertexCount > 1 && !allowPartial && !graph.hasOneShard()) {
+    if (decidingVertexCount > 1 && !mayBePartial && !graph.hasOneShard()) {
       throw new CypherException(
           ErrorKind.NOT_ATOMIC,
           "The transaction changes "
               + decidingVertexCount
-              + " nodes or their outgoing relationships, and only changes of one are atomic. Nothing was written. Split it, or set the transaction metadata allow_partial: true");
+              + " nodes or their outgoing relationships, and only changes of one are atomic. None of them was written. Split it, set the transaction metadata allow_partial: true, or use CALL {} IN TRANSACTIONS");
     }
     budget.checkDeadline();
     graph.write(mutations, budget);

@@ -63,6 +63,12 @@ final class VertexCache {
     }
   }
 
+  void clear() {
+    entries.clear();
+    budget.release(sizeBytes);
+    sizeBytes = 0;
+  }
+
   void add(VertexId id, @Nullable Vertex vertex) {
     if (entries.containsKey(id)) {
       return;

@@ -62,6 +62,13 @@ final class WriteBuffer {
     return vertices.isEmpty() && edges.isEmpty();
   }
 
+  void clear() {
+    vertices.clear();
+    edges.clear();
+    edgesByEndpoint.clear();
+    estimatedBytes = 0;
+  }
+
   long getEstimatedBytes() {
     return estimatedBytes + (long) CHANGE_BYTES * (vertices.size() + edges.size());
   }

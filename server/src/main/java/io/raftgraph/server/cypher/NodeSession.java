@@ -142,6 +142,10 @@ final class NodeSession implements CypherSession {
             ErrorKind.READ_ONLY, "A transaction in the read access mode cannot write");
       }
     }
+    if (statement.commitsBatches() && !isAutoCommit) {
+      throw CypherException.createUnsupported(
+          "CALL IN TRANSACTIONS in an explicit transaction", null);
+    }
     if (statement.isUnanchored()) {
       run.markUnanchored();
     }
