@@ -115,6 +115,7 @@ Every figure below is from its entry, which has the machine, the load and the no
 | [group-positions](group-positions.md) | What may move a group's position? | Only one filter, one owner and one run | Not measured |
 | [snapshot-pins](snapshot-pins.md) | How long does a stream's snapshot last? | Until its release or 6 hours, as a file on every replica | Not measured |
 | [stream-command-output](stream-command-output.md) | What acknowledges a line of `raftgraph stream`? | `--exec`; a pipe is refused | Not measured |
+| [kafka-connector](kafka-connector.md) | How do changes reach Kafka without a gap? | Tokens as offsets, and only starts that a restart repeats | JSON text copies 2.4 times as many records as maps |
 
 ## Import, deletion and backup
 

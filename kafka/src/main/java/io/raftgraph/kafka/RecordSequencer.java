@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.connect.data.Schema;
+import org.apache.kafka.connect.data.SchemaAndValue;
 import org.apache.kafka.connect.source.SourceRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -36,12 +37,15 @@ final class RecordSequencer {
       Map<Integer, Long> recordCounts, CompletableFuture<@Nullable Void> result) {}
 
   private final String topic;
+  private final ValueFormat format;
   private final String filter;
   private final Map<Integer, ShardState> shards = new HashMap<>();
   private final Queue<PendingFlush> pendingFlushes = new ArrayDeque<>();
   private List<SourceRecord> records = new ArrayList<>();
 
-  RecordSequencer(String topic, String filter, Map<Integer, ShardOffset> storedOffsets) {
+  RecordSequencer(
+      String topic, ValueFormat format, String filter, Map<Integer, ShardOffset> storedOffsets) {
+    this.format = format;
     this.topic = topic;
     this.filter = filter;
     storedOffsets.forEach(
@@ -58,9 +62,17 @@ final class RecordSequencer {
     state.unpublishedToken = null;
     state.nextHeartbeatMs = nowMs + HEARTBEAT_INTERVAL_MS;
     Map<String, ?> offset = new ShardOffset(token, filter, ++state.recordCount).toMap();
+    SchemaAndValue converted = format.convertValue(value);
     // Equal keys share a partition, which keeps the shard's order.
     records.add(
-        new SourceRecord(state.partition, offset, topic, Schema.INT32_SCHEMA, shard, null, value));
+        new SourceRecord(
+            state.partition,
+            offset,
+            topic,
+            Schema.INT32_SCHEMA,
+            shard,
+            converted.schema(),
+            converted.value()));
   }
 
   void addPosition(int shard, String token, long nowMs) {

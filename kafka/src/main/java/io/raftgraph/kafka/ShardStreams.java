@@ -46,7 +46,11 @@ final class ShardStreams implements AutoCloseable {
           tokens.put(shard, offset.token());
         });
     sequencer =
-        new RecordSequencer(config.getString(SourceConfig.TOPIC), config.describeFilter(), offsets);
+        new RecordSequencer(
+            config.getString(SourceConfig.TOPIC),
+            config.getValueFormat(),
+            config.describeFilter(),
+            offsets);
 
     // One consumer would refuse a start time beside tokens, because it may be a relative time.
     List<Integer> newShards = shards.stream().filter(shard -> !tokens.containsKey(shard)).toList();

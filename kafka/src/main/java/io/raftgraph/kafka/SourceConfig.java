@@ -30,6 +30,7 @@ final class SourceConfig extends AbstractConfig {
   static final String START = "start";
   static final String LABELS = "labels";
   static final String OPERATIONS = "operations";
+  static final String VALUE_FORMAT = "value.format";
   static final String ALLOWS_FILTER_CHANGE = "filter.change.allowed";
 
   private static final List<Change.Operation> KNOWN_OPERATIONS =
@@ -86,6 +87,13 @@ final class SourceConfig extends AbstractConfig {
               Importance.MEDIUM,
               "Only these operations, such as PUT_IN_EDGE. Empty selects all.")
           .define(
+              VALUE_FORMAT,
+              ConfigDef.Type.STRING,
+              "map",
+              ConfigDef.CaseInsensitiveValidString.in("map", "text"),
+              Importance.MEDIUM,
+              "map for JsonConverter and transformations, or text, which is faster, for StringConverter.")
+          .define(
               ALLOWS_FILTER_CHANGE,
               ConfigDef.Type.BOOLEAN,
               false,
@@ -115,6 +123,10 @@ final class SourceConfig extends AbstractConfig {
 
   StartPosition getStart() {
     return parseStart(getString(START));
+  }
+
+  ValueFormat getValueFormat() {
+    return ValueFormat.valueOf(getString(VALUE_FORMAT).toUpperCase(Locale.ROOT));
   }
 
   List<Change.Operation> getOperations() {

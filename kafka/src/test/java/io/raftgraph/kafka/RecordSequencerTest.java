@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 
 class RecordSequencerTest {
   private final RecordSequencer sequencer =
-      new RecordSequencer("changes", "all", Map.of(0, createOffset(7)));
+      new RecordSequencer("changes", ValueFormat.MAP, "all", Map.of(0, createOffset(7)));
 
   @Test
   void tokenThatAdvancesWithoutChangesIsPublishedOncePerInterval() {

@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import io.raftgraph.client.Elements;
 import io.raftgraph.client.Mutations;
 import io.raftgraph.kafka.RaftGraphSourceConnector;
@@ -60,6 +59,7 @@ class SourceTaskIT {
                     .putSetting("log.segment.size", "64KiB"));
     config.put("raftgraph.addresses", cluster.getLauncher().getGrpcAddresses().getFirst());
     config.put("topic", "changes");
+    config.put("value.format", "text");
     config.put("start", Instant.now().minusSeconds(3600).toString());
   }
 
@@ -167,7 +167,7 @@ class SourceTaskIT {
     while (selectValues(values, type).size() < count) {
       restartTask();
       SourceRecord record = pollRecords().getFirst();
-      values.add(parseJson(new ObjectMapper().writeValueAsString(record.value())));
+      values.add(parseJson((String) record.value()));
       storedOffsets.put(record.sourcePartition(), record.sourceOffset());
     }
     task.stop();
