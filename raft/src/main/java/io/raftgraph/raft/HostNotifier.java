@@ -52,12 +52,14 @@ final class HostNotifier {
   }
 
   private boolean applyNextEntry() {
-    Entry entry =
-        roles.isRepairing() || state.isRebuilding() ? null : state.log.pollApplicableEntry();
-    if (entry != null) {
-      state.host.applyEntry(entry);
+    if (!state.log.hasApplicableEntry()
+        || roles.isRepairing()
+        || state.isRebuilding()
+        || (roles.leader() == null && state.host.tryDeferApply())) {
+      return false;
     }
-    return entry != null;
+    state.host.applyEntry(Objects.requireNonNull(state.log.pollApplicableEntry()));
+    return true;
   }
 
   private boolean reportStateChange() {

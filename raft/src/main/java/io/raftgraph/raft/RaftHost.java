@@ -76,6 +76,14 @@ public interface RaftHost {
   /** Applies the next entry, of any type. It is committed, and durable on this replica. */
   void applyEntry(Entry entry);
 
+  /**
+   * Returns true if a replica that does not lead is to leave its committed entries unapplied, until
+   * the host calls {@link RaftNode#applyDeferredEntries}.
+   */
+  default boolean tryDeferApply() {
+    return false;
+  }
+
   /** Reports that {@link RaftNode#installCommittedPrefix} has changed the log. */
   default void onLogReplaced() {}
 

@@ -106,6 +106,11 @@ public final class RaftNode {
     }
   }
 
+  /** Follows {@link RaftHost#tryDeferApply}. */
+  public void applyDeferredEntries() {
+    notifier.notifyHost();
+  }
+
   /** Reports that all writes up to {@code walPosition} are durable. */
   public void onDurable(long walPosition) {
     if (!notifier.isStopped()) {

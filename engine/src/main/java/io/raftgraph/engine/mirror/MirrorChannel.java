@@ -113,9 +113,11 @@ final class MirrorChannel {
 
   /** Logs a trim if one is due, aborts expired waits, and returns whether the outbox is empty. */
   boolean runMaintenance() {
-    List<Wait> expired = waits.stream().filter(this::isExpired).toList();
-    waits.removeIf(this::isExpired);
-    expired.forEach(wait -> wait.barrier.abort());
+    if (!waits.isEmpty()) {
+      List<Wait> expired = waits.stream().filter(this::isExpired).toList();
+      waits.removeIf(this::isExpired);
+      expired.forEach(wait -> wait.barrier.abort());
+    }
     if (acknowledged.version() > link.getTrimmedVersion()) {
       replica
           .getEvaluator()

@@ -102,7 +102,7 @@ public final class MirrorSender {
 
   void scheduleSend(int targetShard) {
     if (unsentTargets.isEmpty()) {
-      replica.getLoop().runAtCycleEnd(sendTask);
+      replica.getLoop().runAfterInput(sendTask);
     }
     unsentTargets.set(targetShard);
   }

@@ -9,6 +9,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One event loop of a node, without a thread: the platform calls {@link #receive} and {@link
@@ -60,7 +61,9 @@ public final class EngineLoop implements Executor {
   private final Timers repeatingTimers = new Timers();
   private final Queue<Runnable> submittedTasks = new ConcurrentLinkedQueue<>();
   private final ArrayDeque<Runnable> nextCycleTasks = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> afterInputTasks = new ArrayDeque<>();
   private final ArrayDeque<Runnable> cycleEndTasks = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> beforeReadTasks = new ArrayDeque<>();
   private final ArrayDeque<Runnable> afterOutputTasks = new ArrayDeque<>();
   private final DeferredTasks deferredTasks = new DeferredTasks(this);
   private final LoopDelay delay;
@@ -175,6 +178,14 @@ public final class EngineLoop implements Executor {
   }
 
   /**
+   * Like {@link #runAtCycleEnd}, but also {@link #handleInput} runs {@code task}. For work that
+   * another thread of this node waits for.
+   */
+  public void runAfterInput(Runnable task) {
+    afterInputTasks.add(task);
+  }
+
+  /**
    * Runs {@code task} once, after the sockets are polled again. Long work uses this between slices.
    */
   public void runNextCycle(Runnable task) {
@@ -188,6 +199,11 @@ public final class EngineLoop implements Executor {
    */
   public void runAfterOutput(Runnable task) {
     afterOutputTasks.addLast(task);
+  }
+
+  /** Runs {@code task} once, after this cycle's output and outside the time limit of reads. */
+  public void runBeforeReads(Runnable task) {
+    beforeReadTasks.add(task);
   }
 
   /** Like {@link #runAfterOutput}, but ahead of the other tasks. */
@@ -290,7 +306,22 @@ public final class EngineLoop implements Executor {
       if (getRepeatingDeadlineNs() <= nowNs) {
         repeatingTimers.runExpired(nowNs);
       }
-      sendOutput();
+      sendOutput(true);
+    } catch (RuntimeException | Error e) {
+      platform.halt(e);
+    }
+  }
+
+  /**
+   * Replaces {@link #beginCycle} between two paced cycles. It handles messages and starts WAL
+   * writes, but leaves timers, proposals and acknowledgements to the next cycle, so that entries
+   * and packets do not multiply.
+   */
+  public void handleInput() {
+    try {
+      refreshClock();
+      runSubmittedTasks();
+      sendOutput(false);
     } catch (RuntimeException | Error e) {
       platform.halt(e);
     }
@@ -299,6 +330,9 @@ public final class EngineLoop implements Executor {
   /** The second part of {@link #runCycle}, which runs reads. */
   public long endCycle() {
     try {
+      while (!beforeReadTasks.isEmpty()) {
+        beforeReadTasks.remove().run();
+      }
       runAfterOutputTasks();
       backlogCycleCount =
           Math.clamp(
@@ -310,7 +344,10 @@ public final class EngineLoop implements Executor {
     if (!afterOutputTasks.isEmpty() || !nextCycleTasks.isEmpty()) {
       return 0;
     }
-    if (messenger.hasUnsentMessages() || !cycleEndTasks.isEmpty()) {
+    if (messenger.hasUnsentMessages()
+        || !cycleEndTasks.isEmpty()
+        || !afterInputTasks.isEmpty()
+        || !beforeReadTasks.isEmpty()) {
       return 1;
     }
     long deadlineNs = Math.min(timers.getNextDeadlineNs(), getRepeatingDeadlineNs());
@@ -396,14 +433,20 @@ public final class EngineLoop implements Executor {
     }
   }
 
-  private void sendOutput() {
+  private void sendOutput(boolean endsCycle) {
     int round = 0;
     do {
       messenger.dispatchLocalMessages();
-      while (!cycleEndTasks.isEmpty()) {
-        cycleEndTasks.remove().run();
+      for (Runnable task = pollOutputTask(endsCycle);
+          task != null;
+          task = pollOutputTask(endsCycle)) {
+        task.run();
       }
     } while (messenger.hasLocalMessages() && ++round < MAX_LOCAL_ROUNDS_PER_CYCLE);
     messenger.flush();
+  }
+
+  private @Nullable Runnable pollOutputTask(boolean endsCycle) {
+    return (endsCycle && !cycleEndTasks.isEmpty() ? cycleEndTasks : afterInputTasks).poll();
   }
 }

@@ -33,6 +33,9 @@ final class ReplicaRaftHost implements RaftHost {
   private long writtenPosition;
   private long durablePosition;
   private boolean isBacklogPollScheduled;
+  private final Runnable applyTask = this::applyDeferredEntries;
+  private boolean isApplyScheduled;
+  private boolean isApplyDue;
 
   /** The entry whose commit latency is being measured, or 0. */
   private long sampledIndex;
@@ -201,6 +204,23 @@ final class ReplicaRaftHost implements RaftHost {
       }
     }
     replica.applyEntry(entry);
+  }
+
+  /** No write waits for a follower's applies, so a busy loop sends its output first. */
+  @Override
+  public boolean tryDeferApply() {
+    if (!isApplyScheduled && loop.getNode().getPlatform().isBusy()) {
+      isApplyScheduled = true;
+      loop.runBeforeReads(applyTask);
+    }
+    return isApplyScheduled && !isApplyDue;
+  }
+
+  private void applyDeferredEntries() {
+    isApplyDue = true;
+    replica.getRaft().applyDeferredEntries();
+    isApplyDue = false;
+    isApplyScheduled = false;
   }
 
   @Override

@@ -193,11 +193,11 @@ public final class Replicas implements Topology.Listener {
             });
   }
 
-  /** Hands the loop's WAL appends to the WAL writer at the end of this cycle. */
+  /** Hands the loop's WAL appends to the WAL writer once the present input is handled. */
   void requestWalFlush() {
     if (!isWalFlushRequested) {
       isWalFlushRequested = true;
-      loop.runAtCycleEnd(
+      loop.runAfterInput(
           () -> {
             isWalFlushRequested = false;
             storage.flush();

@@ -2,6 +2,8 @@ package io.raftgraph.engine.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 final class EngineLoopTest {
@@ -27,6 +29,21 @@ final class EngineLoopTest {
 
       assertThat(pendingTaskCount).isLessThan(45);
     }
+  }
+
+  @Test
+  void inputBetweenCyclesLeavesTimersAndCycleEndTasks() {
+    List<String> events = new ArrayList<>();
+    loop.schedule(1, () -> events.add("timer"));
+    loop.runAtCycleEnd(() -> events.add("cycle end"));
+    loop.execute(() -> loop.runAfterInput(() -> events.add("after input")));
+    platform.nowNs += TASK_TIME_NS;
+
+    loop.handleInput();
+    assertThat(events).containsExactly("after input");
+
+    loop.runCycle();
+    assertThat(events).containsExactly("after input", "timer", "cycle end");
   }
 
   private void submitTasks(int taskCount) {

@@ -162,7 +162,7 @@ final class BatchWorker {
 
   private void endResult() {
     if (resultCount++ == 0) {
-      loop.runAfterCycle(flushTask);
+      loop.runAfterInput(flushTask);
     }
     if (results.size() >= FLUSH_BYTES) {
       flushResults();

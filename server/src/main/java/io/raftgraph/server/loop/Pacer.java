@@ -18,13 +18,18 @@ public final class Pacer {
   private static final int MIN_CONCURRENCY = 24;
 
   /** The utilization from which cycles are a whole interval apart. */
-  private static final double FULL_INTERVAL_UTILIZATION = 0.6;
+  private static final double FULL_INTERVAL_UTILIZATION = 0.85;
 
-  /** Below that, the CPUs can afford shorter cycles, down to this share of the interval. */
+  /** Up to this utilization the CPUs can afford {@link #MIN_INTERVAL_SHARE} of the interval. */
+  private static final double MIN_INTERVAL_UTILIZATION = 0.65;
+
   private static final double MIN_INTERVAL_SHARE = 0.6;
 
   /** With fewer peers, the cycles limit the packets enough. */
   private static final int MIN_PACKET_GAP_PEER_COUNT = 7;
+
+  /** Between the polls of a loop that waits for its next cycle. */
+  private static final long POLL_INTERVAL_NS = TimeUnit.MICROSECONDS.toNanos(330);
 
   private static final long BUSY_PERIOD_NS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long REPORT_PERIOD_NS = TimeUnit.MILLISECONDS.toNanos(5);
@@ -96,8 +101,10 @@ public final class Pacer {
   /** Sets the share of their CPUs that the loops use. Only one thread may call this. */
   void setUtilization(double utilization) {
     isUtilizationHigh = utilization >= (isUtilizationHigh ? LOW_UTILIZATION : HIGH_UTILIZATION);
-    double intervalShare =
-        Math.clamp(utilization / FULL_INTERVAL_UTILIZATION, MIN_INTERVAL_SHARE, 1);
+    double growth =
+        (utilization - MIN_INTERVAL_UTILIZATION)
+            / (FULL_INTERVAL_UTILIZATION - MIN_INTERVAL_UTILIZATION);
+    double intervalShare = MIN_INTERVAL_SHARE + (1 - MIN_INTERVAL_SHARE) * Math.clamp(growth, 0, 1);
     cycleIntervalNs = (long) (maxIntervalNs * intervalShare);
   }
 
@@ -121,9 +128,13 @@ public final class Pacer {
     return Math.max(cycleCount * cycleIntervalNs - (endNs - startNs), -4 * cycleIntervalNs);
   }
 
-  /** Sleeps until {@code cycleCount} intervals after {@code startNs}. */
-  void sleep(long startNs, int cycleCount) {
-    sleepUntil(startNs + cycleCount * cycleIntervalNs);
+  long getCycleIntervalNs() {
+    return cycleIntervalNs;
+  }
+
+  /** Divides {@code cycleIntervalNs} into equal steps near {@link #POLL_INTERVAL_NS}. */
+  static long getPollIntervalNs(long cycleIntervalNs) {
+    return cycleIntervalNs / Math.max(1, Math.round((double) cycleIntervalNs / POLL_INTERVAL_NS));
   }
 
   /** Sleeps until a busy node's next WAL sync is due, if the last one began at {@code startNs}. */
@@ -131,7 +142,7 @@ public final class Pacer {
     sleepUntil(startNs + maxIntervalNs);
   }
 
-  private static void sleepUntil(long endNs) {
+  static void sleepUntil(long endNs) {
     for (long nowNs = System.nanoTime(); endNs - nowNs > 0; nowNs = System.nanoTime()) {
       LockSupport.parkNanos(endNs - nowNs);
     }

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The thread of one event loop. Each iteration polls its sockets, runs one cycle of the engine and
  * writes the output. It blocks in the poll while nothing is due; on a busy node it sleeps between
- * iterations instead.
+ * iterations instead, and {@linkplain #awaitNextCycle polls} a few times during that sleep.
  */
 public final class ServerLoop extends FastThreadLocalThread {
   /** Data that waits to be written to a peer. */
@@ -38,6 +38,7 @@ public final class ServerLoop extends FastThreadLocalThread {
 
   private final Pacer pacer;
   private final ManualIoEventLoop ioLoop;
+  private final ArrayDeque<Runnable> afterInputTasks = new ArrayDeque<>();
   private final ArrayDeque<Runnable> afterCycleTasks = new ArrayDeque<>();
   private final AtomicLong spareNs = new AtomicLong();
   private final AtomicLong requestCount = new AtomicLong();
@@ -48,8 +49,9 @@ public final class ServerLoop extends FastThreadLocalThread {
   private boolean isBusy;
 
   /**
-   * Whether the last cycle was paced and finished its reads. Output then follows the reads, so that
-   * one frame answers all of a peer's. Otherwise writes would wait for a backlog of reads.
+   * Whether the last cycle was paced and finished its reads, in a large cluster. Output then
+   * follows the reads, so that one frame answers all of a peer's. Otherwise writes would wait for a
+   * backlog of reads.
    */
   private boolean hasSpareTime;
 
@@ -166,6 +168,14 @@ public final class ServerLoop extends FastThreadLocalThread {
   }
 
   /**
+   * Like {@link #runAfterCycle}, but also runs {@code task} after a poll between two cycles. It
+   * must not write to a socket.
+   */
+  public void runAfterInput(Runnable task) {
+    afterInputTasks.add(task);
+  }
+
+  /**
    * Like {@link EngineLoop#runAfterOutput}, but runs {@code task} at once if the engine has not
    * started.
    */
@@ -221,12 +231,46 @@ public final class ServerLoop extends FastThreadLocalThread {
       ioLoop.run(delayNs <= 1 || isBusy ? NON_BLOCKING : delayNs);
       delayNs = runCycle(startNs);
       if (isBusy) {
-        int intervalCount = delayNs == 0 ? 0 : 1;
-        spareNs.setRelease(
-            spareNs.getPlain() + pacer.getSpareNs(startNs, System.nanoTime(), intervalCount));
-        pacer.sleep(startNs, intervalCount);
+        long cycleSpareNs = pacer.getSpareNs(startNs, System.nanoTime(), delayNs == 0 ? 0 : 1);
+        long pollingNs = delayNs == 0 ? 0 : awaitNextCycle(startNs);
+        spareNs.setRelease(spareNs.getPlain() + cycleSpareNs - pollingNs);
       }
     }
+  }
+
+  /**
+   * Waits until one interval after {@code startNs}, and returns the time that it worked meanwhile.
+   *
+   * <p>Input that arrives early is handled early, so that the next cycle's packets include the
+   * results of hand-offs and syncs. A poll costs far less than a round of packets, and a loop
+   * without spare time makes none. See journal/cheaper-writes.md.
+   */
+  private long awaitNextCycle(long startNs) {
+    long intervalNs = pacer.getCycleIntervalNs();
+    long stepNs = Pacer.getPollIntervalNs(intervalNs);
+    long endNs = startNs + intervalNs;
+    long pollingNs = 0;
+    EngineLoop engine = engineLoop;
+    for (long pollNs = startNs + stepNs;
+        engine != null && endNs - pollNs > stepNs / 2;
+        pollNs += stepNs) {
+      if (System.nanoTime() - pollNs > stepNs * 2 / 3) {
+        continue;
+      }
+      Pacer.sleepUntil(pollNs);
+      long pollStartNs = System.nanoTime();
+      ioLoop.run(NON_BLOCKING);
+      engine.handleInput();
+      runTasks(afterInputTasks);
+      boolean hasBacklog = engine.endCycle() == 0;
+      engine.measureDelay();
+      pollingNs += System.nanoTime() - pollStartNs;
+      if (hasBacklog) {
+        return pollingNs;
+      }
+    }
+    Pacer.sleepUntil(endNs);
+    return pollingNs;
   }
 
   /** Returns the time until the next cycle is due, like {@link EngineLoop#runCycle}. */
@@ -241,7 +285,7 @@ public final class ServerLoop extends FastThreadLocalThread {
       writeOutput();
       delayNs = Math.min(delayNs, 1);
     }
-    hasSpareTime = isBusy && delayNs > 0 && !pacer.favorsLatency();
+    hasSpareTime = isBusy && delayNs > 0 && pacer.getPacketGapNs() > 0;
     return endCycle(startNs, delayNs);
   }
 
@@ -256,6 +300,7 @@ public final class ServerLoop extends FastThreadLocalThread {
   }
 
   private void writeOutput() {
+    runTasks(afterInputTasks);
     while (!addedOutputs.isEmpty()) {
       outputs.add(addedOutputs.remove());
     }
@@ -288,20 +333,28 @@ public final class ServerLoop extends FastThreadLocalThread {
       engine.measureDelay();
     }
 
-    return afterCycleTasks.isEmpty() && outputs.isEmpty() && addedOutputs.isEmpty()
+    return afterInputTasks.isEmpty()
+            && afterCycleTasks.isEmpty()
+            && outputs.isEmpty()
+            && addedOutputs.isEmpty()
         ? delayNs
         : Math.min(delayNs, 1);
   }
 
   /** Counts the time since {@code sendStartNs} as spent on sending. */
   private void flushClients(long sendStartNs) {
-    while (!afterCycleTasks.isEmpty()) {
-      afterCycleTasks.remove().run();
-    }
+    runTasks(afterInputTasks);
+    runTasks(afterCycleTasks);
     // gRPC queues its writes as tasks, whose callbacks may give the engine more input.
     if (ioLoop.runNonBlockingTasks(0) > 0) {
       wakeRequested = true;
     }
     sendNs.setRelease(sendNs.getPlain() + System.nanoTime() - sendStartNs);
+  }
+
+  private static void runTasks(ArrayDeque<Runnable> tasks) {
+    while (!tasks.isEmpty()) {
+      tasks.remove().run();
+    }
   }
 }

@@ -383,6 +383,15 @@ final class SimulatedProcess implements Platform {
 
   private void runCycle(int loopIndex) {
     EngineLoop loop = getLoops().get(loopIndex);
+    if (isBusy && !cluster.profile.faults().isEmpty() && scheduler.drawChance(0.3)) {
+      // A poll between two cycles.
+      loop.handleInput();
+      loop.endCycle();
+      loop.measureDelay();
+      recordLastIndexes(loop);
+      scheduleCycle(timerTimesNs, loopIndex, BUSY_PAUSE_NS);
+      return;
+    }
     long idleNs = loop.runCycle();
     recordLastIndexes(loop);
     scheduleCycle(
