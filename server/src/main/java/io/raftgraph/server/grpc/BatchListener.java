@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  * <p>The stream stops reading while the client does not read its results, or while other loops have
  * not yet taken the calls that were passed to them.
  */
-final class BatchListener extends ServerCall.Listener<byte[]> {
+final class BatchListener extends ServerCall.Listener<byte[]>
+    implements DirectMessageReader.Receiver {
   private static final int MAX_UNSENT_BYTES = 4 << 20;
 
   /** Unsent bytes beyond this are charged to the budget. */
@@ -49,6 +50,7 @@ final class BatchListener extends ServerCall.Listener<byte[]> {
   private final SendBudget budget;
   private final BatchOptions options;
   private final @Nullable DirectMessageWriter directWriter;
+  private final @Nullable DirectMessageReader directReader;
   private final BatchWorker[] workers;
   private final LoopBalancer balancer;
   private final IntArrayList[] writeOffsetsByLoop;
@@ -75,6 +77,8 @@ final class BatchListener extends ServerCall.Listener<byte[]> {
     this.stream = stream;
     this.budget = GrpcConnection.of(stream).createBatchBudget();
     this.directWriter = GrpcConnection.of(stream).createDirectWriter();
+    this.directReader =
+        options.hasEncoding() ? null : GrpcConnection.of(stream).createDirectReader(this);
     this.workers = new BatchWorker[api.loops().size()];
     this.writeOffsetsByLoop = new IntArrayList[workers.length];
     this.readOffsetsByLoop = new IntArrayList[workers.length];
@@ -119,6 +123,25 @@ final class BatchListener extends ServerCall.Listener<byte[]> {
   @Override
   public void onMessage(byte[] batch) {
     isMessageRequested = false;
+    if (directReader != null) {
+      directReader.recordDeliveredMessage(batch);
+    }
+    receiveMessage(batch);
+    requestMessage();
+  }
+
+  /** The request for a message stays open, so gRPC delivers one more before the stream stops. */
+  @Override
+  public boolean acceptsMessage() {
+    return isMessageRequested
+        && !GuardedCall.isClosed(stream)
+        && !completion.isDone()
+        && unsentBytes < MAX_UNSENT_BYTES
+        && queuedBytes.get() <= MAX_QUEUED_BYTES;
+  }
+
+  @Override
+  public void receiveMessage(byte[] batch) {
     try {
       assignCalls(batch);
     } catch (MalformedDataException e) {
@@ -136,7 +159,6 @@ final class BatchListener extends ServerCall.Listener<byte[]> {
           takeOffsets(writeOffsetsByLoop[loopIndex]),
           takeOffsets(readOffsetsByLoop[loopIndex]));
     }
-    requestMessage();
   }
 
   @Override
@@ -225,7 +247,10 @@ final class BatchListener extends ServerCall.Listener<byte[]> {
   }
 
   private void requestMessage() {
-    if (isMessageRequested || completion.isDone() || unsentBytes >= MAX_UNSENT_BYTES) {
+    if (isMessageRequested
+        || GuardedCall.isClosed(stream)
+        || completion.isDone()
+        || unsentBytes >= MAX_UNSENT_BYTES) {
       return;
     }
     if (queuedBytes.get() > MAX_QUEUED_BYTES) {

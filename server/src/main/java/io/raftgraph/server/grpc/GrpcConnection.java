@@ -80,6 +80,11 @@ public final class GrpcConnection {
     return connection == null ? null : new DirectMessageWriter(connection.getPipeline());
   }
 
+  /** Like {@link #createDirectWriter}. */
+  @Nullable DirectMessageReader createDirectReader(DirectMessageReader.Receiver receiver) {
+    return connection == null ? null : new DirectMessageReader(connection.getPipeline(), receiver);
+  }
+
   SendBudget createBatchBudget() {
     return totalBudget.createConnectionBudget();
   }
