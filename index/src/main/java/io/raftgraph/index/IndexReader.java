@@ -105,12 +105,25 @@ public final class IndexReader implements AutoCloseable {
    * half names the vertex. An id does not mean that the vertex exists.
    */
   public int findVertex(Slice encodedId) {
-    checkOpen();
-    if (scope != Epochs.ALL_SCOPES) {
-      throw new IllegalStateException("a reader of one shard cannot find vertices");
-    }
-    lookups.clear().addEncodedId(encodedId, false);
+    clearLookups();
+    lookups.addEncodedId(encodedId, false);
     return lookups.findVertex(0);
+  }
+
+  /**
+   * Stores {@link #findVertex} of the first {@code count} {@code encodedIds} in {@code vertices},
+   * and loads their records. The cache misses of all look-ups overlap.
+   */
+  public void findVertices(Slice[] encodedIds, int count, int[] vertices) {
+    clearLookups();
+    for (int item = 0; item < count; item++) {
+      lookups.addEncodedId(encodedIds[item], false);
+    }
+    lookups.prefetchEntries();
+    for (int item = 0; item < count; item++) {
+      vertices[item] = lookups.findVertex(item);
+    }
+    prefetchVertices(vertices, 0, count);
   }
 
   /**
@@ -230,6 +243,14 @@ public final class IndexReader implements AutoCloseable {
     }
     getState(getShard(vertex));
     return records.findRecord(vertex);
+  }
+
+  private void clearLookups() {
+    checkOpen();
+    if (scope != Epochs.ALL_SCOPES) {
+      throw new IllegalStateException("a reader of one shard cannot find vertices");
+    }
+    lookups.clear();
   }
 
   private void pinState(int shard, @Nullable PartState state) {

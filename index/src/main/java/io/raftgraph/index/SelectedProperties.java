@@ -17,9 +17,12 @@ import java.util.Arrays;
  * because the length of the element precedes them. Reusable.
  */
 final class SelectedProperties {
-  private static final int INTS_PER_ITEM = 3;
+  private static final int INTS_PER_ITEM = 4;
 
-  /** For each property: its marker, and the range of its value field or of its unlisted message. */
+  /**
+   * For each property: its marker, the offset and the size of its value field or of its unlisted
+   * message, and the size of its message.
+   */
   private int[] items = new int[8 * INTS_PER_ITEM];
 
   private int itemEnd;
@@ -39,11 +42,14 @@ final class SelectedProperties {
     if (itemEnd == items.length) {
       items = Arrays.copyOf(items, 2 * itemEnd);
     }
-    items[itemEnd] = marker;
-    items[itemEnd + 1] = start;
-    items[itemEnd + 2] = end;
-    itemEnd += INTS_PER_ITEM;
     int length = getNameLength(label, marker) + end - start;
+    int[] target = items;
+    int item = itemEnd;
+    target[item + 3] = length;
+    target[item + 2] = end - start;
+    target[item + 1] = start;
+    target[item] = marker;
+    itemEnd = item + INTS_PER_ITEM;
     byteCount += 1 + computeUInt32SizeNoTag(length) + length;
   }
 
@@ -58,11 +64,12 @@ final class SelectedProperties {
     WireWriter literals = output.getLiterals();
     long labelDescriptor =
         RepeatedParts.PROPERTY | (long) labelCode << 44 | (long) fieldNumber << 40;
+    int[] source = items;
     for (int item = 0; item < itemEnd; item += INTS_PER_ITEM) {
-      int marker = items[item];
-      int start = items[item + 1];
-      int valueBytes = items[item + 2] - start;
-      int length = getNameLength(label, marker) + valueBytes;
+      int length = source[item + 3];
+      int valueBytes = source[item + 2];
+      int start = source[item + 1];
+      int marker = source[item];
       // The part ends after a short string or the start of an unlisted name, or before a number.
       int sharedBytes =
           (array[start] & 7) == WireFormat.WIRETYPE_LENGTH_DELIMITED
@@ -101,6 +108,6 @@ final class SelectedProperties {
   }
 
   private static int getNameLength(IndexedLabel label, int marker) {
-    return marker == UNLISTED_MARKER ? 0 : label.getNameField(marker).length();
+    return marker == UNLISTED_MARKER ? 0 : label.getNameFieldSize(marker);
   }
 }

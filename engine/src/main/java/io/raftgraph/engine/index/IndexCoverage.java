@@ -19,6 +19,11 @@ public interface IndexCoverage {
    */
   boolean isCovered(IndexReader reader, int shard, long vertexHash);
 
+  /** Returns false if the lag of every covered shard is 0. */
+  default boolean mayLag() {
+    return true;
+  }
+
   /** Returns a bound on the lag of what {@code reader} covers of {@code shard}. */
   long getLagMs(IndexReader reader, int shard);
 

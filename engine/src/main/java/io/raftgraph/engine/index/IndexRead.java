@@ -87,6 +87,11 @@ public final class IndexRead implements IndexCoverage {
   }
 
   @Override
+  public boolean mayLag() {
+    return startNs != 0;
+  }
+
+  @Override
   public long getLagMs(IndexReader reader, int shard) {
     PartCoverage state = findState(reader, shard);
     long round = Math.max(requiredRound, state == null ? 0 : state.getCoveredRound());

@@ -22,6 +22,7 @@ public final class IndexedLabel {
   private final boolean isWhole;
   private final Slice[] propertyNames;
   private final Slice[] nameFields;
+  private final int[] nameFieldSizes;
   private final PropertyType[] propertyTypes;
   private final NameTable<Integer> propertyIndexes;
   private final int integerMask;
@@ -41,6 +42,7 @@ public final class IndexedLabel {
     propertyNames = typesByName.keySet().toArray(Slice[]::new);
     nameFields =
         Arrays.stream(propertyNames).map(IndexedLabel::encodeNameField).toArray(Slice[]::new);
+    nameFieldSizes = Arrays.stream(nameFields).mapToInt(Slice::length).toArray();
     propertyTypes = typesByName.values().toArray(PropertyType[]::new);
     Map<String, Integer> indexesByName = new HashMap<>();
     for (Slice propertyName : propertyNames) {
@@ -104,6 +106,10 @@ public final class IndexedLabel {
   /** Returns the {@code name} field of a {@link Property}, in an array with spare words. */
   public Slice getNameField(int propertyIndex) {
     return nameFields[propertyIndex];
+  }
+
+  public int getNameFieldSize(int propertyIndex) {
+    return nameFieldSizes[propertyIndex];
   }
 
   /** Returns the bit set of the listed properties that {@code nameFilter} accepts, or of all. */

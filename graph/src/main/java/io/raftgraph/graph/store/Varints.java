@@ -3,10 +3,11 @@ package io.raftgraph.graph.store;
 import com.google.protobuf.WireFormat;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.Objects;
-import org.agrona.UnsafeApi;
 
 /** Stateless varint access by offset, for comparators that several threads share. */
 public final class Varints {
+  public static final int MAX_TAGGED_BYTES = 11;
+
   static final long CONTINUATION_BITS = 0x8080808080808080L;
 
   private Varints() {}
@@ -60,18 +61,27 @@ public final class Varints {
     writeTaggedLong(output, fieldNumber << 3, value);
   }
 
-  /** Appends the byte {@code tag} and a varint, mostly with one store. */
+  /** Appends the byte {@code tag} and a varint. */
   public static void writeTaggedLong(WireWriter output, int tag, long value) {
-    int length = (Long.SIZE + 6 - Long.numberOfLeadingZeros(value | 1)) / 7;
+    int offset = output.reserve(MAX_TAGGED_BYTES);
+    output.truncate(setTaggedLong(output.array(), offset, tag, value));
+  }
+
+  /**
+   * Writes the byte {@code tag} and a varint, mostly with one store, and returns their end. May
+   * overwrite {@link #MAX_TAGGED_BYTES}.
+   */
+  public static int setTaggedLong(byte[] array, int offset, int tag, long value) {
+    // For up to 64 bits, 37 / 256 is close enough to a seventh.
+    int length = ((Long.SIZE + 6 - Long.numberOfLeadingZeros(value | 1)) * 37) >>> 8;
     if (length >= Long.BYTES) {
-      output.writeByte(tag).writeVarint(value);
-      return;
+      array[offset] = (byte) tag;
+      return WireWriter.setVarint(array, offset + 1, value);
     }
-    int offset = output.reserve(Long.BYTES);
     long continuationBits = CONTINUATION_BITS & ~(-1L << (Byte.SIZE * (length - 1)));
     long varint = Long.expand(value, ~CONTINUATION_BITS) | continuationBits;
-    UnsafeApi.putLong(output.array(), ShortRanges.ARRAY_BASE + offset, varint << Byte.SIZE | tag);
-    output.truncate(offset + 1 + length);
+    ShortRanges.setLong(array, offset, varint << Byte.SIZE | tag);
+    return offset + 1 + length;
   }
 
   private static long readBytewise(byte[] array, int offset) {

@@ -15,7 +15,7 @@ public final class PinnedRecords {
   private static final int PAGE_BITS = Integer.numberOfTrailingZeros(WORDS_PER_PAGE);
 
   /** A record's directory and a short row. */
-  private static final int ROW_BYTES = 32;
+  private static final int ROW_BYTES = 24;
 
   private final int shardBits;
 

@@ -40,6 +40,11 @@ final class PlannedCheck {
         }
 
         @Override
+        public boolean mayLag() {
+          return false;
+        }
+
+        @Override
         public long getLagMs(IndexReader reader, int shard) {
           return 0;
         }
@@ -80,6 +85,9 @@ final class PlannedCheck {
   void runCheck(RiskCheck check, Slice cardId, Slice accountId) {
     reader.begin();
     session.beginBatch(FULL_COVERAGE, CompiledSchema.EMPTY);
+    session.getBatchStarts().addRead(List.of(cardId));
+    session.getBatchStarts().addRead(List.of(accountId));
+    session.getBatchStarts().findVertices();
     for (int index = 0; index < RiskCheck.QUERY_COUNT; index++) {
       RiskQuery query = check.getQuery(index);
       IndexPlan plan = plans.get(query);

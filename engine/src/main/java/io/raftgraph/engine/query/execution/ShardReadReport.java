@@ -8,6 +8,8 @@ import java.util.Arrays;
 
 /** Collects the {@code shards} field of a response. */
 public final class ShardReadReport {
+  public static final int MAX_FIELD_BYTES = 2 + 4 * Varints.MAX_TAGGED_BYTES;
+
   private static final long[] NO_VALUES = {};
 
   /** Two per shard: its number and its applied index. */
@@ -21,17 +23,22 @@ public final class ShardReadReport {
   /** A Bloom filter of the shards. */
   private long shardBits;
 
-  /** Appends one {@link ShardRead} field. */
-  public static void writeField(
-      int shard, long appliedIndex, long lagEntries, long lagMs, WireWriter response) {
-    int start = response.beginDelimitedField(TraverseResponse.SHARDS_FIELD_NUMBER);
-    Varints.writeLongField(response, ShardRead.SHARD_FIELD_NUMBER, shard);
-    Varints.writeLongField(response, ShardRead.APPLIED_INDEX_FIELD_NUMBER, appliedIndex);
+  /**
+   * Writes one {@link ShardRead} field at {@code start}, and returns its end. May overwrite {@link
+   * #MAX_FIELD_BYTES}.
+   */
+  public static int setField(
+      byte[] array, int start, int shard, long appliedIndex, long lagEntries, long lagMs) {
+    int end = Varints.setTaggedLong(array, start + 2, ShardRead.SHARD_FIELD_NUMBER << 3, shard);
+    end =
+        Varints.setTaggedLong(array, end, ShardRead.APPLIED_INDEX_FIELD_NUMBER << 3, appliedIndex);
     if (lagEntries != 0 || lagMs != 0) {
-      response.writeVarintField(ShardRead.LAG_ENTRIES_FIELD_NUMBER, lagEntries);
-      response.writeVarintField(ShardRead.LAG_MS_FIELD_NUMBER, lagMs);
+      end = Varints.setTaggedLong(array, end, ShardRead.LAG_ENTRIES_FIELD_NUMBER << 3, lagEntries);
+      end = Varints.setTaggedLong(array, end, ShardRead.LAG_MS_FIELD_NUMBER << 3, lagMs);
     }
-    response.endDelimited(start);
+    array[start] = Varints.getDelimitedTag(TraverseResponse.SHARDS_FIELD_NUMBER);
+    array[start + 1] = (byte) (end - start - 2);
+    return end;
   }
 
   void addRead(int shard, long appliedIndex, long lagEntries, long lagMs) {
@@ -67,12 +74,15 @@ public final class ShardReadReport {
   void writeFields(WireWriter response) {
     for (int offset = 0; offset < valueCount; offset += 2) {
       boolean hasLag = offset < lags.length;
-      writeField(
-          (int) positions[offset],
-          positions[offset + 1],
-          hasLag ? lags[offset] : 0,
-          hasLag ? lags[offset + 1] : 0,
-          response);
+      int start = response.reserve(MAX_FIELD_BYTES);
+      response.truncate(
+          setField(
+              response.array(),
+              start,
+              (int) positions[offset],
+              positions[offset + 1],
+              hasLag ? lags[offset] : 0,
+              hasLag ? lags[offset + 1] : 0));
     }
   }
 

@@ -6,6 +6,7 @@ import io.raftgraph.engine.query.barrier.ReadBarrier;
 import io.raftgraph.engine.query.execution.QueryExecution;
 import io.raftgraph.engine.query.execution.QueryProfiler;
 import io.raftgraph.engine.query.execution.QueryResources;
+import io.raftgraph.engine.query.index.operator.BatchStarts;
 import io.raftgraph.engine.query.index.operator.FallbackException;
 import io.raftgraph.engine.query.index.operator.FallbackReason;
 import io.raftgraph.engine.query.index.operator.IndexSession;
@@ -61,7 +62,11 @@ final class IndexReadRunner {
       IndexSession current = getSession(reader, coverage.getIndex());
       current.beginBatch(coverage, schema.get());
       long cost = 0;
+      int firstRead = completedCount;
       while (completedCount < reads.size() && cost < maxCost) {
+        if ((completedCount - firstRead) % BatchStarts.MAX_READ_COUNT == 0) {
+          findStarts(current.getBatchStarts());
+        }
         runRead(current, coverage, reads.get(completedCount++));
         cost += maxCost - current.getBudget().getRemainingCost();
       }
@@ -79,6 +84,15 @@ final class IndexReadRunner {
     @Override
     public void onAborted() {
       abort(FallbackReason.LAGGING);
+    }
+
+    private void findStarts(BatchStarts starts) {
+      starts.clear();
+      int end = Math.min(reads.size(), completedCount + BatchStarts.MAX_READ_COUNT);
+      for (int index = completedCount; index < end; index++) {
+        starts.addRead(reads.get(index).startIds());
+      }
+      starts.findVertices();
     }
 
     private void abort(FallbackReason reason) {

@@ -23,15 +23,18 @@ public final class CoveredVertices {
   private final IndexReader reader;
   private final WorkBudget budget;
   private final ShardCoverage shards;
+  private final BatchStarts batchStarts;
   private final WireWriter idBuffer = new WireWriter();
   private final Slice view = new Slice();
 
   private @Nullable SliceTable unknownIds;
 
-  CoveredVertices(IndexReader reader, ShardCoverage shards, WorkBudget budget) {
+  CoveredVertices(
+      IndexReader reader, BatchStarts batchStarts, ShardCoverage shards, WorkBudget budget) {
     this.reader = reader;
     this.budget = budget;
     this.shards = shards;
+    this.batchStarts = batchStarts;
   }
 
   void beginRead() {
@@ -41,7 +44,7 @@ public final class CoveredVertices {
   /** Returns the id of the vertex with {@code encodedId}. */
   public int resolveVertex(Slice encodedId) {
     budget.addCost(WorkBudget.LOOKUP_COST);
-    int vertex = reader.findVertex(encodedId);
+    int vertex = batchStarts.findVertex(encodedId);
     if (vertex != IndexReader.NO_VERTEX) {
       return vertex;
     }

@@ -35,6 +35,7 @@ public final class IndexSession {
   private final IndexReader reader;
   private final WorkBudget budget = new WorkBudget();
   private final ShardCoverage shards;
+  private final BatchStarts batchStarts;
   private final CoveredVertices vertices;
   private final RowReader rows;
   private final EdgeColumns edges;
@@ -54,7 +55,8 @@ public final class IndexSession {
   public IndexSession(IndexReader reader, IndexLayout layout, int shardCount) {
     this.reader = reader;
     this.shards = new ShardCoverage(reader, shardCount);
-    this.vertices = new CoveredVertices(reader, shards, budget);
+    this.batchStarts = new BatchStarts(reader);
+    this.vertices = new CoveredVertices(reader, batchStarts, shards, budget);
     this.rows = new RowReader(reader, layout, vertices, budget);
     this.encoder = new ElementEncoder(reader, compactResponse);
     this.vertexRepeater = new VertexRepeater(reader, compactResponse);
@@ -66,6 +68,11 @@ public final class IndexSession {
   public void beginBatch(IndexCoverage coverage, CompiledSchema currentSchema) {
     schema = currentSchema;
     shards.beginBatch(coverage);
+    batchStarts.clear();
+  }
+
+  public BatchStarts getBatchStarts() {
+    return batchStarts;
   }
 
   /** Starts a read. The reader must stay begun until {@link #finishResponse}. */

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.raftgraph.engine.index.IndexCoverage;
 import io.raftgraph.engine.query.execution.ShardReadReport;
-import io.raftgraph.graph.store.ShortRanges;
 import io.raftgraph.index.IndexReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.Arrays;
@@ -24,15 +23,18 @@ final class ShardCoverage {
   /** By shard, for the batch. */
   private final byte[] states;
 
-  /** By shard, for the read: 1 if it is touched. Whole words are read. */
+  /** By shard, for the read: 1 if it is touched. */
   private final byte[] touchedFlags;
+
+  private final int[] touchedShards;
 
   private @Nullable IndexCoverage coverage;
 
   ShardCoverage(IndexReader reader, int shardCount) {
     this.reader = reader;
     this.states = new byte[shardCount];
-    this.touchedFlags = new byte[Math.ceilDiv(shardCount, Long.BYTES) * Long.BYTES];
+    this.touchedFlags = new byte[shardCount];
+    this.touchedShards = new int[shardCount];
   }
 
   int getShardCount() {
@@ -77,20 +79,27 @@ final class ShardCoverage {
   /** Appends the {@code shards} field. Each touched shard must have covered its vertices. */
   void writeShardReads(WireWriter response) {
     IndexCoverage current = requireNonNull(coverage);
-    for (int first = 0; first < touchedFlags.length; first += Long.BYTES) {
-      for (long bits = ShortRanges.getLong(touchedFlags, first); bits != 0; bits &= bits - 1) {
-        int shard = first + Long.numberOfTrailingZeros(bits) / Byte.SIZE;
-        writeShardRead(current, shard, response);
-      }
+    boolean mayLag = current.mayLag();
+    byte[] flags = touchedFlags;
+    int[] shards = touchedShards;
+    int count = 0;
+    for (int shard = 0; shard < flags.length; shard++) {
+      shards[count] = shard;
+      count += flags[shard];
     }
-  }
-
-  private void writeShardRead(IndexCoverage current, int shard, WireWriter response) {
-    ShardReadReport.writeField(
-        shard,
-        reader.getAppliedIndex(shard),
-        current.getLagEntries(reader, shard),
-        current.getLagMs(reader, shard),
-        response);
+    int offset = response.reserve(count * ShardReadReport.MAX_FIELD_BYTES);
+    byte[] array = response.array();
+    for (int item = 0; item < count; item++) {
+      int shard = shards[item];
+      offset =
+          ShardReadReport.setField(
+              array,
+              offset,
+              shard,
+              reader.getAppliedIndex(shard),
+              mayLag ? current.getLagEntries(reader, shard) : 0,
+              mayLag ? current.getLagMs(reader, shard) : 0);
+    }
+    response.truncate(offset);
   }
 }
