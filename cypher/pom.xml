@@ -25,17 +25,5 @@
       <artifactId>caffeine</artifactId>
       <version>3.2.2</version>
     </dependency>
-    <dependency>
-      <groupId>io.cucumber</groupId>
-      <artifactId>gherkin</artifactId>
-      <version>36.0.0</version>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>org.opencypher</groupId>
-      <artifactId>tck</artifactId>
-      <version>1.0.0-M23</version>
-      <scope>test</scope>
-    </dependency>
   </dependencies>
 </project>

@@ -18,6 +18,7 @@ import io.raftgraph.cli.common.BlockingOutputStream;
 import io.raftgraph.cli.common.CommandException;
 import io.raftgraph.cli.common.OutputOptions;
 import io.raftgraph.cli.common.StandardOutput;
+import io.raftgraph.cli.cypher.CypherCommand;
 import io.raftgraph.cli.maintenance.VerifyCommand;
 import io.raftgraph.cli.request.CallCommand;
 import io.raftgraph.cli.request.FindPathsCommand;
@@ -78,6 +79,7 @@ public final class Main {
           SubgraphCommand.class,
           ScanCommand.class,
           MultiReadCommand.class,
+          CypherCommand.class,
           StreamCommand.class,
           GroupCommand.class,
           SchemaCommand.class,

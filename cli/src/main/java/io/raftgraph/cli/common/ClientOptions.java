@@ -45,6 +45,10 @@ public final class ClientOptions {
     return timeout;
   }
 
+  public ClientCredentials loadCredentials() {
+    return credentials.loadCredentials();
+  }
+
   public ClientBuilder createBuilder() {
     if (timeout.toMillis() < 1) {
       throw new ParameterException(command.commandLine(), "--timeout must be at least 1ms");

@@ -274,6 +274,36 @@ class SecurityIT {
   }
 
   @Test
+  void cypherNeedsTheReadRoleAndAlsoTheWriteRoleToWrite() throws IOException {
+    Map<String, String> errorsByRoles =
+        Map.of("write", "lacks ROLE_READ", "read", "lacks ROLE_WRITE", "read,write", "");
+    for (Map.Entry<String, String> expected : errorsByRoles.entrySet()) {
+      String name = "analyst-" + expected.getKey().replace(',', '-');
+      Path tokenFile =
+          Files.writeString(secrets.resolve(name), createToken(name, expected.getKey()));
+
+      CommandResult result =
+          cluster.runCommand(
+              "cypher",
+              "RETURN 1; CREATE (:analyst)",
+              "--ca-certificate=" + secrets + "/ca.pem",
+              "--token-file=" + tokenFile,
+              "--timeout=60s");
+
+      assertThat(result.errorOutput()).contains(expected.getValue());
+      assertThat(result.exitCode()).isEqualTo(expected.getValue().isEmpty() ? 0 : 1);
+      assertThat(result.output().contains("1 row")).isEqualTo(name.contains("read"));
+    }
+    assertThat(
+            HttpResult.send(
+                    httpClient,
+                    createRequest(1, "/v1/cypher", "unknown")
+                        .POST(HttpRequest.BodyPublishers.ofString("{\"statement\": \"RETURN 1\"}")))
+                .statusCode())
+        .isEqualTo(401);
+  }
+
+  @Test
   void openStreamsEnforceRolesAndRevocation() throws Exception {
     String token = createToken("consumer", "read,stream");
     VertexId vertex = Elements.createVertexId("account", "a");

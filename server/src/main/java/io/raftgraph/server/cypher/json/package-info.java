@@ -1,4 +1,4 @@
-/** The JSON of {@code POST /v1/cypher}, as docs/reference/cypher.md defines it. */
+/** The JSON of {@code POST /v1/cypher}, as docs/cypher.md defines it. */
 @NullMarked
 package io.raftgraph.server.cypher.json;
 

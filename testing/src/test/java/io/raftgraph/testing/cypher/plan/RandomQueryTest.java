@@ -1,15 +1,17 @@
-package io.raftgraph.cypher.plan;
+package io.raftgraph.testing.cypher.plan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.raftgraph.cypher.fake.InMemoryGraph;
-import io.raftgraph.cypher.fake.TestDatabase;
 import io.raftgraph.cypher.transaction.Transaction;
+import io.raftgraph.testing.cypher.fake.ClusterStore;
+import io.raftgraph.testing.cypher.fake.InMemoryGraph;
+import io.raftgraph.testing.cypher.fake.TestDatabase;
 import java.util.List;
 import java.util.Random;
 import java.util.StringJoiner;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -20,6 +22,7 @@ class RandomQueryTest {
   private Random random;
   private TestDatabase optimized;
   private TestDatabase plain;
+  private String creation;
 
   static IntStream createSeeds() {
     return IntStream.range(0, 25);
@@ -47,7 +50,8 @@ class RandomQueryTest {
                   chooseValue(),
                   random.nextInt(VERTEX_COUNT)));
     }
-    optimized.run(patterns.toString());
+    creation = patterns.toString();
+    optimized.run(creation);
   }
 
   private String choose(String... options) {
@@ -199,6 +203,26 @@ class RandomQueryTest {
       assertThat(results.get(i))
           .as(queries.get(i))
           .containsExactlyInAnyOrderElementsOf(plain.run(queries.get(i)).rows());
+    }
+  }
+
+  @Test
+  void clusterAgreesWithTheInMemoryGraphWithAndWithoutPushdown() {
+    try (ClusterStore store = new ClusterStore(3)) {
+      for (int seed = 100; seed < 125; seed++) {
+        createGraph(seed);
+        store.deleteAll();
+        TestDatabase pushing = new TestDatabase(store, true, true);
+        pushing.run(creation);
+        for (String query : Stream.generate(this::chooseQuery).limit(80).toList()) {
+          List<List<Object>> expected = plain.run(query).rows();
+          for (TestDatabase database : List.of(pushing, new TestDatabase(store, false, true))) {
+            assertThat(database.run(query).rows())
+                .as("seed %d: %s", seed, query)
+                .containsExactlyInAnyOrderElementsOf(expected);
+          }
+        }
+      }
     }
   }
 

@@ -1,4 +1,4 @@
-package io.raftgraph.cypher.execution;
+package io.raftgraph.testing.cypher.execution;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -7,8 +7,8 @@ import io.raftgraph.cypher.budget.Budget;
 import io.raftgraph.cypher.budget.Limits;
 import io.raftgraph.cypher.error.CypherException;
 import io.raftgraph.cypher.error.ErrorKind;
-import io.raftgraph.cypher.fake.InMemoryGraph;
-import io.raftgraph.cypher.fake.TestDatabase;
+import io.raftgraph.testing.cypher.fake.InMemoryGraph;
+import io.raftgraph.testing.cypher.fake.TestDatabase;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;

@@ -1,10 +1,11 @@
-package io.raftgraph.cypher.plan;
+package io.raftgraph.testing.cypher.plan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raftgraph.cypher.budget.Budget;
 import io.raftgraph.cypher.execution.CompiledStatement;
-import io.raftgraph.cypher.fake.TestDatabase;
+import io.raftgraph.cypher.plan.Notification;
+import io.raftgraph.testing.cypher.fake.TestDatabase;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;

@@ -1,12 +1,13 @@
-package io.raftgraph.cypher;
+package io.raftgraph.testing.cypher;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.raftgraph.cypher.StatementCompiler;
 import io.raftgraph.cypher.error.CypherException;
 import io.raftgraph.cypher.error.ErrorKind;
-import io.raftgraph.cypher.fake.TestDatabase;
 import io.raftgraph.cypher.parser.StatementParser;
+import io.raftgraph.testing.cypher.fake.TestDatabase;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;

@@ -1,4 +1,4 @@
-package io.raftgraph.cypher.tck;
+package io.raftgraph.testing.cypher.tck;
 
 import static io.raftgraph.cypher.value.Null.NULL;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,10 +9,10 @@ import io.cucumber.messages.types.PickleTableCell;
 import io.raftgraph.cypher.error.CypherException;
 import io.raftgraph.cypher.error.ErrorKind;
 import io.raftgraph.cypher.execution.CompiledStatement;
-import io.raftgraph.cypher.fake.TestDatabase;
 import io.raftgraph.cypher.graph.DataMapping;
 import io.raftgraph.cypher.graph.Vertex;
 import io.raftgraph.cypher.value.Edge;
+import io.raftgraph.testing.cypher.fake.TestDatabase;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,7 +29,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
-/** Runs the steps of one TCK scenario on an empty in-memory graph. */
+/** Runs the steps of one TCK scenario on an empty graph. */
 final class ScenarioRunner {
   private static final Pattern ERROR_STEP =
       Pattern.compile("an? (\\w+) should be raised at (.+): (\\S+)");
@@ -73,7 +73,7 @@ final class ScenarioRunner {
     String text = step.getText();
     Matcher expectedError = ERROR_STEP.matcher(text);
     if (text.equals("any graph") || text.equals("an empty graph")) {
-      assertThat(database.getGraph().getAllVertices()).isEmpty();
+      assertThat(database.getStore().getAllVertices()).isEmpty();
     } else if (text.matches("the \\S+ graph")) {
       String name = text.split(" ")[1];
       database.run(Files.readString(root.resolve("graphs/" + name + "/" + name + ".cypher")));
@@ -204,12 +204,12 @@ final class ScenarioRunner {
             new HashSet<>(),
             "properties",
             new HashSet<>());
-    for (Vertex vertex : database.getGraph().getAllVertices()) {
+    for (Vertex vertex : database.getStore().getAllVertices()) {
       state.get("nodes").add(vertex.id());
       state.get("labels").addAll(DataMapping.getLabels(vertex.id()));
       addProperties(state.get("properties"), vertex.id(), vertex.id().key(), vertex.properties());
     }
-    for (Edge edge : database.getGraph().getAllEdges()) {
+    for (Edge edge : database.getStore().getAllEdges()) {
       state.get("relationships").add(edge.id());
       addProperties(state.get("properties"), edge.id(), edge.id().key(), edge.properties());
     }

@@ -1,4 +1,4 @@
-package io.raftgraph.cypher.tck;
+package io.raftgraph.testing.cypher.tck;
 
 import static io.raftgraph.cypher.value.Null.NULL;
 import static org.assertj.core.api.Assertions.assertThat;

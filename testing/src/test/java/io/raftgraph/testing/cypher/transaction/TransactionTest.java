@@ -1,17 +1,19 @@
-package io.raftgraph.cypher.transaction;
+package io.raftgraph.testing.cypher.transaction;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.raftgraph.cypher.error.CypherException;
 import io.raftgraph.cypher.error.ErrorKind;
-import io.raftgraph.cypher.fake.InMemoryGraph;
-import io.raftgraph.cypher.fake.TestDatabase;
 import io.raftgraph.cypher.graph.Mutation;
 import io.raftgraph.cypher.graph.Vertex;
 import io.raftgraph.cypher.plan.Notification;
+import io.raftgraph.cypher.transaction.Transaction;
+import io.raftgraph.cypher.transaction.UpdateCounters;
 import io.raftgraph.cypher.value.EdgeId;
 import io.raftgraph.cypher.value.VertexId;
+import io.raftgraph.testing.cypher.fake.InMemoryGraph;
+import io.raftgraph.testing.cypher.fake.TestDatabase;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

@@ -1,11 +1,12 @@
-package io.raftgraph.cypher.execution;
+package io.raftgraph.testing.cypher.execution;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raftgraph.cypher.budget.Budget;
 import io.raftgraph.cypher.error.ErrorKind;
-import io.raftgraph.cypher.fake.TestDatabase;
+import io.raftgraph.cypher.execution.CompiledStatement;
 import io.raftgraph.cypher.function.RegularExpression;
+import io.raftgraph.testing.cypher.fake.TestDatabase;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;

@@ -1,4 +1,4 @@
-package io.raftgraph.cypher.fake;
+package io.raftgraph.testing.cypher.fake;
 
 import io.raftgraph.cypher.budget.Budget;
 import io.raftgraph.cypher.budget.Limits;
@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 
-/** Runs statements on an {@link InMemoryGraph}, each in its own transaction unless one is given. */
+/** Runs statements on a {@link TestStore}, each in its own transaction unless one is given. */
 public final class TestDatabase {
   public static final Instant NOW = Instant.ofEpochMilli(1_800_000_000_000L);
 
@@ -27,12 +27,19 @@ public final class TestDatabase {
 
   public record Result(List<String> columns, List<List<Object>> rows, Summary summary) {}
 
-  private final InMemoryGraph graph;
+  private final TestStore store;
+  private final boolean allowsPartial;
   private final boolean pushdown;
   private final SplittableRandom random = new SplittableRandom(1);
 
   public TestDatabase(InMemoryGraph graph, boolean pushdown) {
-    this.graph = graph;
+    this(graph, pushdown, false);
+  }
+
+  /** {@code allowsPartial} applies to the transactions that {@link #run} begins. */
+  public TestDatabase(TestStore store, boolean pushdown, boolean allowsPartial) {
+    this.store = store;
+    this.allowsPartial = allowsPartial;
     this.pushdown = pushdown;
   }
 
@@ -41,7 +48,11 @@ public final class TestDatabase {
   }
 
   public InMemoryGraph getGraph() {
-    return graph;
+    return (InMemoryGraph) store;
+  }
+
+  public TestStore getStore() {
+    return store;
   }
 
   public static Budget createBudget() {
@@ -58,7 +69,8 @@ public final class TestDatabase {
   }
 
   public Transaction begin(boolean allowPartial) {
-    return new Transaction(graph, InstantSource.fixed(NOW), random.split(), allowPartial);
+    return new Transaction(
+        store.openGraph(), InstantSource.fixed(NOW), random.split(), allowPartial);
   }
 
   public static Result execute(
@@ -76,7 +88,7 @@ public final class TestDatabase {
   }
 
   public Result run(CompiledStatement statement, Map<String, Object> parameters, Budget budget) {
-    Transaction transaction = begin(false);
+    Transaction transaction = begin(allowsPartial);
     Result result = execute(statement, transaction, parameters, budget);
     transaction.commit(budget);
     return result;

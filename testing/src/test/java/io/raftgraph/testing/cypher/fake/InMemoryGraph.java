@@ -1,4 +1,4 @@
-package io.raftgraph.cypher.fake;
+package io.raftgraph.testing.cypher.fake;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -34,7 +34,7 @@ import java.util.stream.Stream;
  * A graph in maps, with the native API's semantics: its filters, its edge order, its versions and
  * its atomic write requests. It shares no comparison code with the executor.
  */
-public final class InMemoryGraph implements Graph {
+public final class InMemoryGraph implements Graph, TestStore {
   public static final long COMMIT_TIME_MS = 1_800_000_000_500L;
 
   private final int pageSize;
@@ -52,10 +52,17 @@ public final class InMemoryGraph implements Graph {
     this.oneShard = oneShard;
   }
 
+  @Override
+  public Graph openGraph() {
+    return this;
+  }
+
+  @Override
   public Collection<Vertex> getAllVertices() {
     return vertices.values();
   }
 
+  @Override
   public Collection<Edge> getAllEdges() {
     return edges.values();
   }

@@ -1,10 +1,10 @@
-package io.raftgraph.cypher.execution;
+package io.raftgraph.testing.cypher.execution;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.raftgraph.cypher.error.ErrorKind;
-import io.raftgraph.cypher.fake.TestDatabase;
+import io.raftgraph.testing.cypher.fake.TestDatabase;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
