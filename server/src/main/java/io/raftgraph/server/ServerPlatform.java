@@ -82,9 +82,9 @@ final class ServerPlatform implements Platform {
               .name(pool.name().toLowerCase(Locale.ROOT) + "-", 0)
               .daemon()
               .priority(
-                  pool == Pool.IO || pool == Pool.PAGES
-                      ? Thread.NORM_PRIORITY
-                      : Thread.MIN_PRIORITY)
+                  pool == Pool.BULK || pool == Pool.MAINTENANCE
+                      ? Thread.MIN_PRIORITY
+                      : Thread.NORM_PRIORITY)
               .factory();
       // The engine bounds the number of tasks that it has in progress.
       pools.put(

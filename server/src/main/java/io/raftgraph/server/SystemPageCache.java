@@ -8,6 +8,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 
 /**
@@ -41,8 +42,10 @@ final class SystemPageCache implements PageCache {
    */
   private final long[] recentPages = new long[4096];
 
+  private final AtomicInteger preloadCount = new AtomicInteger();
   private volatile boolean isPartial;
   private volatile boolean hasRecentMiss;
+  private volatile boolean hasRecentPreload;
 
   void startMonitor() {
     Thread.ofPlatform().name("page-cache").daemon().start(this::monitorFaults);
@@ -54,6 +57,23 @@ final class SystemPageCache implements PageCache {
   }
 
   @Override
+  public void reportEviction() {
+    hasRecentMiss = true;
+    isPartial = true;
+  }
+
+  @Override
+  public void runPreload(Runnable preload) {
+    preloadCount.incrementAndGet();
+    try {
+      preload.run();
+    } finally {
+      hasRecentPreload = true;
+      preloadCount.decrementAndGet();
+    }
+  }
+
+  @Override
   public boolean containsRange(MemorySegment file, long offset, long length) {
     long firstPage = (file.address() + offset) >>> PAGE_SHIFT;
     long lastPage = (file.address() + offset + length - 1) >>> PAGE_SHIFT;
@@ -61,8 +81,6 @@ final class SystemPageCache implements PageCache {
       return true;
     }
     if (!file.asSlice(offset, length).isLoaded()) {
-      hasRecentMiss = true;
-      isPartial = true;
       return false;
     }
     recentPages[getSlot(firstPage)] = firstPage;
@@ -101,17 +119,16 @@ final class SystemPageCache implements PageCache {
       LockSupport.parkNanos(POLL_INTERVAL_NS);
       long previousFaultCount = faultCount;
       faultCount = readMajorFaultCount(usage);
+      boolean hasFault =
+          faultCount != previousFaultCount && preloadCount.get() == 0 && !hasRecentPreload;
+      hasRecentPreload = false;
       if (hasRecentMiss) {
         hasRecentMiss = false;
         remainingPollCount = POLLS_AFTER_MISS;
       } else {
-        remainingPollCount =
-            Math.max(
-                remainingPollCount - 1, faultCount == previousFaultCount ? 0 : POLLS_AFTER_FAULT);
+        remainingPollCount = Math.max(remainingPollCount - 1, hasFault ? POLLS_AFTER_FAULT : 0);
       }
-      if (isPartial) {
-        Arrays.fill(recentPages, 0);
-      }
+      Arrays.fill(recentPages, 0);
       isPartial = remainingPollCount > 0;
     }
   }

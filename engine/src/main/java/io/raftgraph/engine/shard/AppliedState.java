@@ -142,7 +142,8 @@ public final class AppliedState implements AutoCloseable {
     Snapshot snapshot =
         Snapshot.open(file, platform.getPageCache(), platform::freeInBackground, arena::close);
     if (isLazy) {
-      platform.runInBackground(Platform.Pool.PRELOAD, () -> snapshot.preloadFile(file));
+      snapshot.startPreload(
+          file.table(), task -> platform.runInBackground(Platform.Pool.PRELOAD, task));
     }
     return snapshot;
   }

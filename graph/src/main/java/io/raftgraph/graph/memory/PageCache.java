@@ -28,12 +28,20 @@ public interface PageCache {
       };
 
   /**
-   * Returns whether pages were missing lately. Readers then call {@link #containsRange} before each
+   * Returns whether pages were evicted lately. Readers then call {@link #containsRange} before each
    * access, because a page fault would block them while the kernel reads megabytes around it.
    */
   boolean isPartial();
 
-  /** Returns whether all pages of the range are cached. A miss sets {@link #isPartial}. */
+  /** Sets {@link #isPartial} for a while, because a page of a preloaded file was missing. */
+  default void reportEviction() {}
+
+  /** Runs {@code preload}, whose page faults are no sign of a shortage. */
+  default void runPreload(Runnable preload) {
+    preload.run();
+  }
+
+  /** Returns whether all pages of the range are cached. */
   boolean containsRange(MemorySegment file, long offset, long length);
 
   /** Starts reading the missing pages of the range, and does not wait for them. */

@@ -3,6 +3,7 @@ package io.raftgraph.graph.store;
 import io.raftgraph.graph.memory.PageCache;
 import io.raftgraph.protocol.wire.MalformedDataException;
 import io.raftgraph.storage.file.ChecksummedFile;
+import io.raftgraph.storage.file.ChunkTable;
 import io.raftgraph.storage.file.CorruptFileException;
 import java.io.InputStream;
 import java.util.Arrays;
@@ -116,11 +117,11 @@ public final class Snapshot extends GraphView {
   }
 
   /**
-   * Reads and verifies the uncached parts of {@code file}, from which this snapshot was opened.
-   * Reports damage by {@link #getCorruption}. Needs no reference. Blocks.
+   * Reads and verifies the uncached chunks of this snapshot's {@code table} on {@code executor}.
+   * That needs no reference, and reports damage by {@link #getCorruption}.
    */
-  public void preloadFile(ChecksummedFile file) {
-    content.file.preloadChunks(file);
+  public void startPreload(ChunkTable table, Executor executor) {
+    content.file.startPreload(table, executor);
   }
 
   /**

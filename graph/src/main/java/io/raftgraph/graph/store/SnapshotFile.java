@@ -1,13 +1,13 @@
 package io.raftgraph.graph.store;
 
 import io.raftgraph.graph.memory.PageCache;
-import io.raftgraph.storage.file.ChecksummedFile;
 import io.raftgraph.storage.file.ChunkTable;
 import io.raftgraph.storage.file.CorruptFileException;
 import io.raftgraph.storage.file.MappingFaults;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +18,7 @@ final class SnapshotFile {
   private final String path;
   private final MemorySegment content;
   private final PageCache pageCache;
+  private volatile boolean isPreloading;
   private volatile @Nullable CorruptFileException corruption;
 
   SnapshotFile(String path, MemorySegment content, PageCache pageCache) {
@@ -31,7 +32,7 @@ final class SnapshotFile {
   }
 
   boolean isPartiallyCached() {
-    return pageCache.isPartial();
+    return isPreloading || pageCache.isPartial();
   }
 
   @Nullable CorruptFileException getCorruption() {
@@ -55,6 +56,9 @@ final class SnapshotFile {
     if (damage != null) {
       throw damage;
     }
+    if (!isPreloading) {
+      pageCache.reportEviction();
+    }
     List<MissingPages.Range> ranges = new ArrayList<>(2);
     if (!hasFirst) {
       ranges.add(new MissingPages.Range(this, firstOffset, firstLength));
@@ -77,20 +81,24 @@ final class SnapshotFile {
         });
   }
 
-  /**
-   * Reads and verifies the chunks of {@code file}, which has this content, unless they are cached.
-   * Its page faults let the kernel read ahead into huge pages, which {@link #loadRange} does not.
-   */
-  void preloadChunks(ChecksummedFile file) {
-    ChunkTable table = file.table();
-    readUnlessUnmapped(
-        () ->
-            table.verifyChunks(
-                path,
-                content,
-                chunk ->
-                    !pageCache.containsRange(
-                        content, table.getChunkOffset(chunk), table.getChunkLength(chunk))));
+  /** Reads and verifies the uncached chunks of {@code table} on {@code executor}. */
+  void startPreload(ChunkTable table, Executor executor) {
+    isPreloading = true;
+    executor.execute(
+        () -> {
+          pageCache.runPreload(() -> readUnlessUnmapped(() -> verifyUncachedChunks(table)));
+          isPreloading = false;
+        });
+  }
+
+  /** Page faults let the kernel read ahead into huge pages, which {@link #loadRange} does not. */
+  private void verifyUncachedChunks(ChunkTable table) {
+    table.verifyChunks(
+        path,
+        content,
+        chunk ->
+            !pageCache.containsRange(
+                content, table.getChunkOffset(chunk), table.getChunkLength(chunk)));
   }
 
   private void readUnlessUnmapped(Runnable read) {
