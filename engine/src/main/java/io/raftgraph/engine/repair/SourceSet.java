@@ -207,16 +207,18 @@ final class SourceSet {
 
   /** A transfer advances by at most {@link #WINDOW_SIZE} requests while it waits for one. */
   private void recordRate(Source source, Request<?> request, long latencyNs) {
-    source.window.recordRate(
-        1e9 * WINDOW_SIZE * request.expectedBytes() / Math.max(1, latencyNs),
-        loop.getNowNs() + Math.max(FAILURE_BACKOFF_NS, TIMEOUTS_PER_BACKOFF * latencyNs));
+    double rate = 1e9 * WINDOW_SIZE * request.expectedBytes() / Math.max(1, latencyNs);
+    source.window.recordRate(rate, isTooSlow(rate), latencyNs, loop.getNowNs());
   }
 
-  /** Returns whether new writes may outpace {@code source}, while another source is much faster. */
   private boolean isBottleneck(Source source) {
-    double rate = source.window.getBytesPerSecond();
     return source.window.hasCurrentRate(loop.getNowNs())
-        && sources.stream().anyMatch(other -> rate < RATE_MARGIN * (double) other.writeRate)
+        && isTooSlow(source.window.getBytesPerSecond());
+  }
+
+  /** Returns whether new writes may outpace {@code rate}, while a source is much faster. */
+  private boolean isTooSlow(double rate) {
+    return sources.stream().anyMatch(other -> rate < RATE_MARGIN * (double) other.writeRate)
         && sources.stream()
             .anyMatch(other -> other.window.getBytesPerSecond() > RATE_MARGIN * rate);
   }

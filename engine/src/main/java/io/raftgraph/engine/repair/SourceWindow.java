@@ -16,6 +16,12 @@ final class SourceWindow {
   private static final long MIN_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
   private static final long MAX_TIMEOUT_NS = TimeUnit.MINUTES.toNanos(5);
 
+  /** Bounds the share of the time for which the retries of a slow source stall a transfer. */
+  private static final int LATENCIES_PER_RATE_LIFETIME = 5;
+
+  private static final long MAX_DOUBLED_LIFETIME_NS = TimeUnit.SECONDS.toNanos(30);
+  private static final int MAX_SLOW_COUNT = 16;
+
   private record WaitingRequest(Runnable send, Runnable onTimeout) {}
 
   private final ArrayDeque<WaitingRequest> waitingRequests = new ArrayDeque<>();
@@ -24,6 +30,9 @@ final class SourceWindow {
   private long timeoutNs = MIN_TIMEOUT_NS;
   private double bytesPerSecond;
   private long rateExpiryNs = Long.MIN_VALUE;
+
+  /** The consecutive slow replies, of which those that were in flight together count as one. */
+  private int slowCount;
 
   /** Returns the transfer rate that the last reply allowed, or 0 before the first. */
   double getBytesPerSecond() {
@@ -34,9 +43,23 @@ final class SourceWindow {
     return nowNs < rateExpiryNs;
   }
 
-  void recordRate(double measuredBytesPerSecond, long expiryNs) {
+  /**
+   * Records the rate of a reply. A slow source gets no request until its rate expires, so that time
+   * is short after one pause, and doubles with each retry that is slow too.
+   */
+  void recordRate(double measuredBytesPerSecond, boolean isSlow, long latencyNs, long nowNs) {
+    if (!isSlow) {
+      slowCount = 0;
+    } else if (slowCount == 0 || !hasCurrentRate(nowNs - latencyNs)) {
+      slowCount = Math.min(slowCount + 1, MAX_SLOW_COUNT);
+    }
     bytesPerSecond = measuredBytesPerSecond;
-    rateExpiryNs = expiryNs;
+    long minLifetimeNs = LATENCIES_PER_RATE_LIFETIME * latencyNs;
+    rateExpiryNs =
+        nowNs
+            + Math.max(
+                minLifetimeNs,
+                Math.min(minLifetimeNs << Math.max(0, slowCount - 1), MAX_DOUBLED_LIFETIME_NS));
   }
 
   long getTimeoutNs() {
