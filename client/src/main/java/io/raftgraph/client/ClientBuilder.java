@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.function.Supplier;
@@ -135,25 +134,19 @@ public final class ClientBuilder {
    * @throws RaftGraphException the error of the node, or {@code UNAVAILABLE} if it does not answer
    */
   public <Q, R> R callNode(String address, MethodDescriptor<Q, R> method, Q request) {
-    return runWithTlsFallback(() -> sendNodeCall(address, method, request));
+    try (NodeClient client = createNodeClient()) {
+      return client.callNode(address, method, request);
+    }
   }
 
-  private <Q, R> R sendNodeCall(String address, MethodDescriptor<Q, R> method, Q request) {
-    try (ClientThreads callThreads = new ClientThreads(1)) {
-      ChannelPool channels =
-          new ChannelPool(
-              callThreads.getNextLoop(), credentials, sslContext, token, false, false, isBulk);
-      try {
-        return UnaryCalls.sendCall(
-                channels.getChannel(address), method, request, timeout.toMillis())
-            .join();
-      } catch (CompletionException failure) {
-        throw new RaftGraphException(
-            UnaryCalls.convertFailure(failure, address, ErrorCode.UNAVAILABLE));
-      } finally {
-        channels.close();
-      }
-    }
+  /** Returns a client for many calls like {@link #callNode}, which keeps its connections. */
+  public NodeClient createNodeClient() {
+    return new NodeClient(this);
+  }
+
+  ChannelPool createChannelPool(ClientThreads callThreads) {
+    return new ChannelPool(
+        callThreads.getNextLoop(), credentials, sslContext, token, false, false, isBulk);
   }
 
   /**
@@ -166,7 +159,7 @@ public final class ClientBuilder {
   }
 
   /** Repeats {@code attempt} if it fails while {@link #sslContext} switches to the JDK's TLS. */
-  private <T> T runWithTlsFallback(Supplier<T> attempt) {
+  <T> T runWithTlsFallback(Supplier<T> attempt) {
     if (sslContext != null && !sslContext.usesJdk()) {
       try {
         return attempt.get();

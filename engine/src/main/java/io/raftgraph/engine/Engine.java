@@ -4,6 +4,8 @@ import io.raftgraph.engine.activity.ActivityService;
 import io.raftgraph.engine.admission.AdmissionSettings;
 import io.raftgraph.engine.admission.BackgroundShare;
 import io.raftgraph.engine.admission.RequestScheduler;
+import io.raftgraph.engine.archive.ArchiveEndpoints;
+import io.raftgraph.engine.archive.RestoreFounding;
 import io.raftgraph.engine.background.BackgroundScheduler;
 import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.engine.index.IndexReads;
@@ -52,6 +54,7 @@ import io.raftgraph.storage.wal.WriteAheadLog;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -73,6 +76,7 @@ public final class Engine implements AutoCloseable {
               MembershipService.SETTINGS,
               StreamSettings.SETTINGS,
               RepairSettings.SETTINGS,
+              ArchiveEndpoints.SETTINGS,
               RetentionSettings.SETTINGS)
           .flatMap(List::stream)
           .toList();
@@ -109,7 +113,9 @@ public final class Engine implements AutoCloseable {
       replicas.recordFounding(founderState);
       image.store(platform.getFileSystem(), config.nodeId());
     }
-    clock = ClusterClock.install(node, isNewCluster);
+    RestoreFounding.deleteState(platform.getFileSystem());
+    clock = ClusterClock.install(node, founderState != null && !founderState.isRecovering());
+    ArchiveEndpoints.install(node, replicas, clock, scheduler);
     controlPlane = new ControlPlane(node, replicas, clock, image, RetentionFloor::needsBackfill);
     DiskSpace diskSpace = new DiskSpace(node, replicas.getStorage());
     activity = new ActivityService(node);
@@ -183,7 +189,7 @@ public final class Engine implements AutoCloseable {
    * repeated for one {@code map} and node. Blocks.
    */
   public static Engine create(NodeConfig config, Platform platform, ClusterMap map) {
-    return new Engine(config, platform, MetadataImage.of(map), HardState.NEW_GROUP);
+    return foundCluster(config, platform, map, UnaryOperator.identity());
   }
 
   /**
@@ -191,13 +197,21 @@ public final class Engine implements AutoCloseable {
    * replicas recover, like those of a founder that rebooted before its first election. Blocks.
    */
   public static Engine resumeCreation(NodeConfig config, Platform platform, ClusterMap map) {
-    return new Engine(config, platform, MetadataImage.of(map), HardState.NEW_GROUP.toRecovering());
+    return foundCluster(config, platform, map, HardState::toRecovering);
+  }
+
+  private static Engine foundCluster(
+      NodeConfig config, Platform platform, ClusterMap map, UnaryOperator<HardState> adjustState) {
+    return RestoreFounding.prepareReplicas(platform.getFileSystem(), config.settings(), map)
+        .map(state -> new Engine(config, platform, MetadataImage.of(map), adjustState.apply(state)))
+        .orElseGet(() -> join(config, platform, map));
   }
 
   /**
    * Starts a node without a stored map in the existing cluster that {@code map} describes. Blocks.
    */
   public static Engine join(NodeConfig config, Platform platform, ClusterMap map) {
+    RestoreFounding.discardFiles(platform.getFileSystem());
     return new Engine(config, platform, storeMap(config, platform, map), null);
   }
 

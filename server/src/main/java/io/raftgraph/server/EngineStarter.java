@@ -3,6 +3,7 @@ package io.raftgraph.server;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.netty.channel.EventLoop;
 import io.raftgraph.engine.Engine;
+import io.raftgraph.engine.archive.RestoreArea;
 import io.raftgraph.engine.runtime.Endpoints;
 import io.raftgraph.engine.runtime.NodeConfig;
 import io.raftgraph.engine.runtime.Platform;
@@ -55,6 +56,7 @@ final class EngineStarter {
 
   private final InitPreparation preparation;
   private final InitPermit permit;
+  private final RestoreArea restoreArea;
 
   private final CompletableFuture<Supplier<Engine>> decision = new CompletableFuture<>();
   private final CompletableFuture<Boolean> serving = new CompletableFuture<>();
@@ -76,6 +78,11 @@ final class EngineStarter {
     this.platform = platform;
     preparation = new InitPreparation(platform);
     permit = new InitPermit(config.getDataDirectory());
+    restoreArea =
+        new RestoreArea(
+            platform.getFileSystem(),
+            config.settings(),
+            task -> platform.runInBackground(Platform.Pool.MAINTENANCE, task));
     foundingPeers = preparation.getPeers();
     Engine.loadClusterMap(nodeConfig, platform)
         .ifPresent(map -> selectCluster(map, () -> Engine.open(nodeConfig, platform)));
@@ -100,6 +107,7 @@ final class EngineStarter {
         (_, context) -> context.respond(description.toBuilder().setClusterId(clusterId).build()));
     endpoints.register(PrepareInitRequest.class, this::prepareInit);
     endpoints.register(InitRequest.class, this::initialize);
+    new RestoreEndpoints(restoreArea, platform, this::requireUndecided).install(endpoints);
     return endpoints;
   }
 
@@ -130,7 +138,9 @@ final class EngineStarter {
           config.getNodeId());
       pollSeeds(sockets, loop, () -> !decision.isDone());
     }
-    Engine engine = decision.join().get();
+    Supplier<Engine> engineFactory = decision.join();
+    restoreArea.close();
+    Engine engine = engineFactory.get();
     if (foundingMap != null && foundingMap.getInitNoncesList().contains(initNonce)) {
       sockets.getDiscoveryHistory().markComplete();
     }
@@ -205,6 +215,7 @@ final class EngineStarter {
 
   private synchronized void prepareInit(PrepareInitRequest request, RequestContext context) {
     requireUndecided();
+    restoreArea.checkFounding(request.getRestoredClusterId());
     List<HostPort> peers = parsePeerAddresses(request.getPeerAddressesList());
     reserveForNodes(new TreeSet<>(request.getNodesList()));
     preparation.store(initNonce, peers);

@@ -26,11 +26,15 @@ import org.slf4j.LoggerFactory;
 
 /** The logs of all replicas of a node, and their recovery at start. Thread-safe. */
 public final class NodeStorage implements AutoCloseable {
+  /** While this file exists, the shards have synced files from an archive, which need no WAL. */
+  public static final String RESTORE_FILE = "restore";
+
   private static final Logger LOG = LoggerFactory.getLogger(NodeStorage.class);
 
   private final StorageHost host;
   private final FileSystem.Lock lock;
   private final DiskState diskState;
+  private final boolean isRestored;
   private final WriteAheadLog wal;
   private final WalReuse reuse;
   private final Set<String> damagedPaths = new TreeSet<>();
@@ -72,6 +76,7 @@ public final class NodeStorage implements AutoCloseable {
       FileSystem.Lock lock) {
     this.host = host;
     this.lock = lock;
+    isRestored = fileSystem.exists(RESTORE_FILE);
     if (options.isReplicated()) {
       damagedPaths.addAll(
           DamagedDirectories.rebuildAll(
@@ -97,7 +102,7 @@ public final class NodeStorage implements AutoCloseable {
         .removeIf(state -> state.getValue().isEmpty() && !storedShards.contains(state.getKey()));
     damagedPaths.addAll(walRecovery.getUnreadablePaths());
     if (diskState == DiskState.CORRUPT
-        || (diskState == DiskState.EMPTY && !storedShards.isEmpty())) {
+        || (diskState == DiskState.EMPTY && !storedShards.isEmpty() && !isRestored)) {
       reportDataLoss(options, "wal");
     }
     if (diskState == DiskState.ROLLED_BACK && !options.isReplicated()) {
@@ -194,7 +199,7 @@ public final class NodeStorage implements AutoCloseable {
       walState.markNotCurrent();
     }
     walState.advanceBase(end.index(), end.term());
-    return recovery.open(environment, diskState != DiskState.CURRENT);
+    return recovery.open(environment, diskState != DiskState.CURRENT && !isRestored);
   }
 
   private void reportDataLoss(StorageOptions options, String directory) {

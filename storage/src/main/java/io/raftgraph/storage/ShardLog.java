@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * noted.
  */
 public final class ShardLog {
-  static final String ROOT_DIRECTORY = "shards";
+  public static final String ROOT_DIRECTORY = "shards";
 
   private final int shard;
   private final FileSystem fileSystem;

@@ -22,7 +22,7 @@ public final class SnapshotFiles {
   private final FileSystem fileSystem;
   private final String directory;
 
-  SnapshotFiles(FileSystem fileSystem, String directory) {
+  public SnapshotFiles(FileSystem fileSystem, String directory) {
     this.fileSystem = fileSystem;
     this.directory = directory;
   }

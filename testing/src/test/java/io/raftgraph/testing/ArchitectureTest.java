@@ -61,7 +61,7 @@ class ArchitectureTest {
     "cypher, ''",
     "engine, protocol storage graph index raft",
     "server, protocol storage graph index cypher raft engine",
-    "bulk, protocol client storage graph server",
+    "bulk, protocol client storage graph raft engine server",
     "bench, protocol client server",
     "cli, protocol storage graph engine server client bulk bench"
   })

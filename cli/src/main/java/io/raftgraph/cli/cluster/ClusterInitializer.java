@@ -1,6 +1,7 @@
 package io.raftgraph.cli.cluster;
 
 import io.grpc.MethodDescriptor;
+import io.raftgraph.cli.common.ClientOptions;
 import io.raftgraph.cli.common.CommandException;
 import io.raftgraph.client.ClientBuilder;
 import io.raftgraph.engine.metadata.Placement;
@@ -10,10 +11,13 @@ import io.raftgraph.protocol.v1.DescribeNodeRequest;
 import io.raftgraph.protocol.v1.DescribeNodeResponse;
 import io.raftgraph.protocol.v1.InitRequest;
 import io.raftgraph.protocol.v1.InitResponse;
+import io.raftgraph.protocol.v1.NodeInfo;
 import io.raftgraph.protocol.v1.NodeServiceGrpc;
 import io.raftgraph.protocol.v1.PrepareInitRequest;
 import io.raftgraph.protocol.v1.PrepareInitResponse;
+import java.io.PrintWriter;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -26,6 +30,10 @@ import java.util.function.Function;
 
 /** Turns running nodes with empty data directories into a new cluster. */
 public final class ClusterInitializer {
+  private static final Duration READINESS_TIMEOUT = Duration.ofMinutes(1);
+  private static final Duration REPLAY_TIMEOUT = Duration.ofMinutes(30);
+  private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(15);
+
   private ClusterInitializer() {}
 
   /**
@@ -34,6 +42,19 @@ public final class ClusterInitializer {
    */
   public static ClusterMap createCluster(
       ClientBuilder client, List<String> addresses, int shardCount, int replicaCount) {
+    List<DescribeNodeResponse> nodes = describeNodes(client, addresses, replicaCount);
+    ClusterMap placement =
+        Placement.createMap(
+            nodes.stream().map(DescribeNodeResponse::getNode).toList(),
+            shardCount,
+            replicaCount,
+            new SecureRandom());
+    return foundCluster(client, addresses, nodes, placement);
+  }
+
+  /** Describes the nodes at {@code addresses}, and checks that they can form a cluster. */
+  public static List<DescribeNodeResponse> describeNodes(
+      ClientBuilder client, List<String> addresses, int replicaCount) {
     List<DescribeNodeResponse> nodes =
         callNodes(addresses, address -> describeNode(client, address));
     List<String> clusterNames =
@@ -47,12 +68,18 @@ public final class ClusterInitializer {
           "--replicas is %d, but --address lists only %d of the new cluster's nodes; list all of them, or lower --replicas"
               .formatted(replicaCount, nodes.size()));
     }
-    ClusterMap placement =
-        Placement.createMap(
-            nodes.stream().map(DescribeNodeResponse::getNode).toList(),
-            shardCount,
-            replicaCount,
-            new SecureRandom());
+    return nodes;
+  }
+
+  /**
+   * Makes {@code nodes}, which are at {@code addresses}, the cluster that {@code placement}
+   * describes.
+   */
+  public static ClusterMap foundCluster(
+      ClientBuilder client,
+      List<String> addresses,
+      List<DescribeNodeResponse> nodes,
+      ClusterMap placement) {
     List<PrepareInitResponse> preparations =
         callNodes(
             addresses,
@@ -62,6 +89,8 @@ public final class ClusterInitializer {
                     address,
                     NodeServiceGrpc.getPrepareInitMethod(),
                     PrepareInitRequest.newBuilder()
+                        .setRestoredClusterId(
+                            placement.getRestoreEpoch() == 0 ? 0 : placement.getClusterId())
                         .addAllNodes(nodes.stream().map(node -> node.getNode().getId()).toList())
                         .addAllPeerAddresses(
                             nodes.stream().map(node -> node.getNode().getPeerAddress()).toList())
@@ -92,6 +121,28 @@ public final class ClusterInitializer {
     callNodes(List.of(otherAddresses.remove(nodes.indexOf(firstNode))), sendInit);
     callNodes(otherAddresses, sendInit);
     return map;
+  }
+
+  /** Waits until each shard of a new cluster has a leader and all its replicas. */
+  public static void awaitCluster(
+      ClientOptions connection, ClusterMap map, PrintWriter errorOutput) {
+    Duration timeout = map.getRestoreEpoch() == 0 ? READINESS_TIMEOUT : REPLAY_TIMEOUT;
+    long rackCount = map.getNodesList().stream().map(NodeInfo::getRack).distinct().count();
+    if (rackCount < map.getReplicaCount()) {
+      errorOutput.printf(
+          "warning: %d replicas share %d racks, so the loss of one rack can stop a shard%n",
+          map.getReplicaCount(), rackCount);
+    }
+    ClientBuilder client = connection.createBuilder();
+    String address = connection.getAddresses().getFirst();
+    if (!Polling.waitUntil(timeout, () -> ClusterReadiness.isClusterComplete(client, address))) {
+      throw new CommandException(
+          "the cluster was created, but after %d s some shards lack a leader or a replica; check that the nodes reach each other's peer.advertised_address, and run 'raftgraph status'"
+              .formatted(timeout.toSeconds()));
+    }
+    // A node that started late takes over its shards, each of which then briefly lacks a leader.
+    Polling.waitUntil(
+        TRANSFER_TIMEOUT, () -> ClusterReadiness.hasPreferredLeaders(client, address, map));
   }
 
   /** Returns the identity of the node at {@code address}, which need not be in a cluster. */

@@ -20,6 +20,7 @@ public final class ClusterOptions {
   OptionalInt replicaCount = OptionalInt.empty();
   int basePort = 7400;
   boolean isDetached;
+  boolean isEmpty;
   NodeProgram program = NodeProgram.DEFAULT;
   ClientCredentials credentials = ClientCredentials.NONE;
   final List<String> jvmOptions = new ArrayList<>();
@@ -79,6 +80,12 @@ public final class ClusterOptions {
   /** Lets the nodes outlive this JVM and its terminal. By default they are killed when it exits. */
   public ClusterOptions setDetached(boolean isDetached) {
     this.isDetached = isDetached;
+    return this;
+  }
+
+  /** Leaves the nodes outside any cluster, as a restore from an archive needs them. */
+  public ClusterOptions setEmpty(boolean isEmpty) {
+    this.isEmpty = isEmpty;
     return this;
   }
 

@@ -65,6 +65,11 @@ final class ClusterStartCommand implements Runnable {
       description = "A JVM option for the nodes, as in --jvm-option=-Xmx1g. Repeatable.")
   List<String> jvmOptions = new ArrayList<>();
 
+  @Option(
+      names = "--empty",
+      description = "Start the nodes without creating a cluster, for a restore from an archive.")
+  boolean isEmpty;
+
   @Mixin CredentialOptions credentials = new CredentialOptions();
   @Mixin OutputOptions output = new OutputOptions();
 
@@ -101,6 +106,7 @@ final class ClusterStartCommand implements Runnable {
     ClusterOptions options =
         new ClusterOptions()
             .setDetached(true)
+            .setEmpty(isEmpty)
             .addJvmOptions(jvmOptions)
             .setCredentials(credentials.loadCredentials());
     applyOption("--nodes", nodeCount, MAX_NODE_COUNT, options::setNodeCount);
@@ -148,7 +154,7 @@ final class ClusterStartCommand implements Runnable {
       }
     }
     cluster.startNodes(nodeIds);
-    if (!cluster.isClusterMapAvailable()) {
+    if (!cluster.isClusterMapAvailable() && !isEmpty) {
       if (cluster.getNodeIds().stream().allMatch(cluster::isRunning)) {
         throw new CommandException(
             "all nodes run, but none is in a cluster, as after an interrupted creation; run 'raftgraph admin init' (with tokens, after 'admin allow-init' for each node), or stop them and delete "

@@ -302,6 +302,9 @@ public final class LocalCluster {
     getNodes().forEach(node -> new InitPermit(Path.of(node.dataDirectory())).grant());
     launchNodes(getNodeIds());
     getNodeIds().forEach(id -> awaitNode(id, "listen", ClusterReadiness::isListening));
+    if (options.isEmpty) {
+      return;
+    }
     int replicaCount =
         options.replicaCount.orElse(
             Math.min(ClusterOptions.DEFAULT_REPLICA_COUNT, options.nodeCount));

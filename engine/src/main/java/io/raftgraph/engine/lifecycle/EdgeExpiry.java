@@ -157,7 +157,7 @@ public final class EdgeExpiry {
         context);
   }
 
-  private static List<EdgeTtl> decodeTtls(SortedMap<String, SystemValue> values) {
+  public static List<EdgeTtl> decodeTtls(SortedMap<String, SystemValue> values) {
     return values.entrySet().stream()
         .map(
             entry ->

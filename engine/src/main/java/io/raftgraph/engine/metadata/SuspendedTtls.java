@@ -34,7 +34,7 @@ public final class SuspendedTtls {
     return Problem.newBuilder()
         .setSeverity(Problem.Severity.WARNING)
         .setDescription(
-            "The TTL of edge label '%s' (%s) is suspended: `admin force-leader` may have lost a change of it."
+            "The TTL of edge label '%s' (%s) is suspended: `admin force-leader` or a promotion may have lost a change of it."
                 .formatted(
                     TextFormat.escapeBytes(ByteString.copyFromUtf8(label)),
                     Setting.formatDuration(

@@ -37,7 +37,7 @@ public record RetentionFloor(long index, long sequence, long expiredTimeMs) {
         input.hasRemaining() ? input.readLong() : Long.MAX_VALUE);
   }
 
-  byte[] encode() {
+  public byte[] encode() {
     return new WireWriter()
         .writeLong(index)
         .writeLong(sequence)

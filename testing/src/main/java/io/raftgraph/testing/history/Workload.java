@@ -320,4 +320,9 @@ public final class Workload {
   VertexId pickVertex() {
     return vertices.get(random.nextInt(vertices.size()));
   }
+
+  /** Avoids the request ids of {@code earlier}, whose outcomes a restored cluster has. */
+  public void continueRequestIds(Workload earlier) {
+    writeCount = earlier.writeCount;
+  }
 }

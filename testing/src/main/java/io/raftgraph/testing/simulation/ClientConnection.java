@@ -25,6 +25,14 @@ import io.raftgraph.protocol.v1.GetRequest;
 import io.raftgraph.protocol.v1.GetResponse;
 import io.raftgraph.protocol.v1.JoinGroupRequest;
 import io.raftgraph.protocol.v1.JoinGroupResponse;
+import io.raftgraph.protocol.v1.OfferArchiveSnapshotRequest;
+import io.raftgraph.protocol.v1.OfferArchiveSnapshotResponse;
+import io.raftgraph.protocol.v1.ReadArchiveLogRequest;
+import io.raftgraph.protocol.v1.ReadArchiveLogResponse;
+import io.raftgraph.protocol.v1.ReadArchiveSnapshotRequest;
+import io.raftgraph.protocol.v1.ReadArchiveSnapshotResponse;
+import io.raftgraph.protocol.v1.RoutingRequest;
+import io.raftgraph.protocol.v1.RoutingResponse;
 import io.raftgraph.protocol.v1.SafeToStopRequest;
 import io.raftgraph.protocol.v1.SafeToStopResponse;
 import io.raftgraph.protocol.v1.TraverseRequest;
@@ -195,6 +203,10 @@ final class ClientConnection extends ScheduledRequest implements RequestContext 
           case FinalizeUpgradeRequest _ -> FinalizeUpgradeResponse.parser();
           case ConfirmDiskRequest _ -> ConfirmDiskResponse.parser();
           case SafeToStopRequest _ -> SafeToStopResponse.parser();
+          case RoutingRequest _ -> RoutingResponse.parser();
+          case ReadArchiveLogRequest _ -> ReadArchiveLogResponse.parser();
+          case OfferArchiveSnapshotRequest _ -> OfferArchiveSnapshotResponse.parser();
+          case ReadArchiveSnapshotRequest _ -> ReadArchiveSnapshotResponse.parser();
           default -> Empty.parser();
         };
     completeRequest(

@@ -115,7 +115,21 @@ final class CommitObserver implements ReplicaListener {
   }
 
   private long getLatestHistoryId(int shard) {
-    return latestPlanMap.getHistoryId() + RecoveryPlans.getLastPlanOf(latestPlanMap, shard).getId();
+    long planId = RecoveryPlans.getLastPlanOf(latestPlanMap, shard).getId();
+    return latestPlanMap.getHistoryId() + (planId == 0 ? latestPlanMap.getRestoreEpoch() : planId);
+  }
+
+  /**
+   * Starts the log of {@code shard} in the restored cluster of {@code map} with {@code entries}.
+   */
+  void restoreEntries(ClusterMap map, int shard, List<Entry> entries) {
+    observePlans(map);
+    Group group = groups.get(shard);
+    for (Entry entry : entries) {
+      getEntries(shard).add(entry);
+      group.commitTimesNs.add(scheduler.getNowNs());
+      addChanges(group, entry);
+    }
   }
 
   List<Entry> getEntries(Replica replica) {

@@ -58,7 +58,7 @@ final class DiskConfirmations implements ReplicaListener {
   }
 
   void recordStart(Machine machine, DiskState diskState) {
-    boolean isFounding = cluster.scheduler.getNowNs() == 0;
+    boolean isFounding = cluster.scheduler.getNowNs() == cluster.creationTimeNs;
     if (!isFounding && diskState != DiskState.CURRENT && diskState != DiskState.UNCONFIRMED) {
       undetectedRollbackNodes.remove(machine.nodeId);
       getSuspectShards(machine.nodeId).set(0, cluster.profile.shardCount() + 1);

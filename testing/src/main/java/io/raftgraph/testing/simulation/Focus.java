@@ -6,7 +6,7 @@ import java.util.List;
 enum Focus {
   /**
    * An ordinary run, and for every tenth seed a recovery, an idle, a minority, a barrier, a schema,
-   * an upgrade, a window and an index run.
+   * an upgrade, a window, an archive and an index run.
    */
   MIXED,
   /** A run in which an operator gives up nodes with {@code force-leader}. */
@@ -30,6 +30,10 @@ enum Focus {
   /** A run in which conditional writes race for one limit, and queries aggregate a long list. */
   WINDOWS,
 
+  /**
+   * An ordinary run with a continuous backup and a standby, and then a run of the restored cluster.
+   */
+  ARCHIVE,
   /** One of {@link #INDEXED_RUNS}, in which every node holds a traversal index. */
   INDEX;
 
@@ -54,6 +58,7 @@ enum Focus {
           SchemaSimulation.runSeed(seed, coverage);
           UpgradeSimulation.runSeed(seed, coverage);
           WindowSimulation.runSeed(seed, coverage);
+          ArchiveSimulation.runSeed(seed, coverage);
           INDEX.runSeed(seed / SEEDS_PER_EXTRA_RUN, coverage);
         }
       }
@@ -63,6 +68,7 @@ enum Focus {
       case MINORITY -> Simulation.runMinoritySeed(seed, coverage, hasIndex);
       case BARRIERS -> Simulation.runBarrierSeed(seed, coverage, hasIndex);
       case SCHEMAS -> SchemaSimulation.runSeed(seed, coverage);
+      case ARCHIVE -> ArchiveSimulation.runSeed(seed, coverage);
       case WINDOWS -> WindowSimulation.runSeed(seed, coverage);
       case UPGRADES -> UpgradeSimulation.runSeed(seed, coverage);
       case IDLE -> Simulation.runIdleSeed(seed, coverage, hasIndex);

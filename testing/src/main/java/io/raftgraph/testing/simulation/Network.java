@@ -126,6 +126,11 @@ final class Network {
   }
 
   void sendBatch(int senderId, int receiverId, byte[] batch, long sendDelayNs) {
+    if (cluster.creationTimeNs > 0 && receiverId > cluster.getMachines().size()) {
+      // The old part of a restored log names nodes of the archived cluster, which the server drops
+      // too.
+      return;
+    }
     showMessages(senderId, batch, observer);
     showMessages(senderId, batch, cluster.formatChecker);
     Link link = links[senderId][receiverId];

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -31,6 +32,7 @@ final class SimulatedCluster implements AutoCloseable {
   private static final long HALT_DOWNTIME_NS = 500 * Scheduler.MILLISECOND_NS;
 
   final Scheduler scheduler;
+  final long creationTimeNs;
   final Profile profile;
   final Settings settings;
   final Coverage coverage;
@@ -69,7 +71,23 @@ final class SimulatedCluster implements AutoCloseable {
   private final boolean logsEvents = LOG.isInfoEnabled();
 
   SimulatedCluster(Scheduler scheduler, Profile profile, Coverage coverage) {
+    this(
+        scheduler,
+        profile,
+        coverage,
+        (_, nodes) ->
+            Placement.createMap(
+                nodes, profile.shardCount(), profile.replicaCount(), scheduler.getRandom()));
+  }
+
+  /** {@code createMap} runs before the nodes start, and may prepare their disks. */
+  SimulatedCluster(
+      Scheduler scheduler,
+      Profile profile,
+      Coverage coverage,
+      BiFunction<SimulatedCluster, List<NodeInfo>, ClusterMap> createMap) {
     this.scheduler = scheduler;
+    creationTimeNs = scheduler.getNowNs();
     this.profile = profile;
     this.coverage = coverage;
     settings = overrideSettings(Map.of());
@@ -78,9 +96,7 @@ final class SimulatedCluster implements AutoCloseable {
     observer = new CommitObserver(scheduler, profile.shardCount(), coverage);
     logCopies = new LogCopies(this);
     List<NodeInfo> nodes = Stream.generate(this::addMachine).limit(profile.nodeCount()).toList();
-    ClusterMap map =
-        Placement.createMap(
-            nodes, profile.shardCount(), profile.replicaCount(), scheduler.getRandom());
+    ClusterMap map = createMap.apply(this, nodes);
     for (Machine machine : machines) {
       SimulatedProcess process = new SimulatedProcess(this, machine);
       startProcess(process, () -> Engine.create(process.createConfig(), process, map));

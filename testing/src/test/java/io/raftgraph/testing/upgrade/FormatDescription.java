@@ -3,6 +3,9 @@ package io.raftgraph.testing.upgrade;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Internal;
+import io.raftgraph.engine.archive.proto.ArchiveManifest;
+import io.raftgraph.engine.archive.proto.Increment;
+import io.raftgraph.engine.archive.proto.RestoreAreaState;
 import io.raftgraph.engine.clock.ClockSamples;
 import io.raftgraph.engine.index.feed.IndexSamples;
 import io.raftgraph.engine.lifecycle.LifecycleSamples;
@@ -44,6 +47,9 @@ final class FormatDescription {
   /** The protobuf messages within hand-written encodings. */
   private static final List<Descriptor> EMBEDDED_TYPES =
       List.of(
+          ArchiveManifest.getDescriptor(),
+          Increment.getDescriptor(),
+          RestoreAreaState.getDescriptor(),
           Change.getDescriptor(),
           ClusterMap.getDescriptor(),
           DeleteEdges.getDescriptor(),
@@ -62,6 +68,7 @@ final class FormatDescription {
   private final Set<Descriptor> describedTypes = new HashSet<>();
 
   FormatDescription() {
+    ArchiveSamples.addTo(samples);
     ClockSamples.addTo(samples);
     FetchSamples.addTo(samples);
     GraphSamples.addTo(samples);

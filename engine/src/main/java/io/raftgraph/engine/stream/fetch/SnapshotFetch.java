@@ -11,7 +11,6 @@ import io.raftgraph.engine.stream.position.GroupPositions;
 import io.raftgraph.engine.stream.snapshot.SnapshotPin;
 import io.raftgraph.engine.stream.snapshot.SnapshotView;
 import io.raftgraph.engine.stream.snapshot.SnapshotViews;
-import io.raftgraph.graph.store.EdgeDirection;
 import io.raftgraph.graph.store.GraphView;
 import io.raftgraph.graph.store.RowCursor;
 import io.raftgraph.graph.store.Slice;
@@ -19,7 +18,6 @@ import io.raftgraph.graph.store.VertexIds;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.ResumeToken;
 import io.raftgraph.protocol.v1.Change;
-import io.raftgraph.protocol.v1.Edge;
 import io.raftgraph.protocol.v1.SnapshotRow;
 import io.raftgraph.protocol.v1.StreamBatch;
 import io.raftgraph.protocol.wire.MalformedDataException;
@@ -139,12 +137,11 @@ final class SnapshotFetch implements HistoryReader.Read {
     byte[] rowPosition = start.rowPosition().toByteArray();
     while (output.size() + skippedBytes < limitBytes && rows.next()) {
       rowCount++;
-      Change.Operation operation = getOperation(rows);
+      Change.Operation operation = SnapshotRows.getOperation(rows);
       Slice label = rows.isVertex() ? VertexIds.getLabel(rows.vertex(), new Slice()) : rows.label();
       rowPosition = rows.getPosition();
       if (options.filter().matches(operation.getNumber(), label)) {
-        writeRow(
-            rows, operation, options.hasRowTokens() ? createPosition(rowCount, rowPosition) : null);
+        writeRow(rows, options.hasRowTokens() ? createPosition(rowCount, rowPosition) : null);
       } else {
         skippedBytes += SKIPPED_ROW_BYTES;
       }
@@ -186,34 +183,12 @@ final class SnapshotFetch implements HistoryReader.Read {
         .applyTo(position);
   }
 
-  private void writeRow(RowCursor row, Change.Operation operation, @Nullable ResumeToken token) {
+  private void writeRow(RowCursor row, @Nullable ResumeToken token) {
     int rowStart = output.beginDelimitedField(StreamBatch.ROWS_FIELD_NUMBER);
-    output.writeVarintField(SnapshotRow.OPERATION_FIELD_NUMBER, operation.getNumber());
-    if (row.isVertex()) {
-      row.vertex().writeField(output, SnapshotRow.VERTEX_FIELD_NUMBER);
-    } else {
-      int edgeStart = output.beginDelimitedField(SnapshotRow.EDGE_FIELD_NUMBER);
-      row.source().writeField(output, Edge.SOURCE_FIELD_NUMBER);
-      row.label().writeField(output, Edge.LABEL_FIELD_NUMBER);
-      row.target().writeField(output, Edge.TARGET_FIELD_NUMBER);
-      row.key().writeField(output, Edge.KEY_FIELD_NUMBER);
-      output.writeVarintField(Edge.TIMESTAMP_MS_FIELD_NUMBER, row.timestampMs());
-      output.endDelimited(edgeStart);
-    }
-    row.properties().writeField(output, SnapshotRow.AFTER_FIELD_NUMBER);
-    output.writeVarintField(SnapshotRow.VERSION_FIELD_NUMBER, row.version());
+    SnapshotRows.writeFields(row, output);
     if (token != null) {
       output.writeDelimitedTag(SnapshotRow.TOKEN_FIELD_NUMBER).writeString(token.encode());
     }
     output.endDelimited(rowStart);
-  }
-
-  private static Change.Operation getOperation(RowCursor row) {
-    if (row.isVertex()) {
-      return Change.Operation.PUT_VERTEX;
-    }
-    return row.direction() == EdgeDirection.OUT
-        ? Change.Operation.PUT_OUT_EDGE
-        : Change.Operation.PUT_IN_EDGE;
   }
 }

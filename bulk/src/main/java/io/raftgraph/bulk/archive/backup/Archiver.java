@@ -1,0 +1,226 @@
+package io.raftgraph.bulk.archive.backup;
+
+import static java.util.Objects.requireNonNull;
+
+import io.raftgraph.bulk.BulkException;
+import io.raftgraph.bulk.archive.ArchiveFormat;
+import io.raftgraph.bulk.archive.ChainReader;
+import io.raftgraph.bulk.archive.NodeCaller;
+import io.raftgraph.bulk.archive.TaskRunner;
+import io.raftgraph.bulk.archive.store.ObjectStore;
+import io.raftgraph.engine.archive.proto.Chain;
+import io.raftgraph.engine.archive.proto.Increment;
+import io.raftgraph.engine.runtime.RecoveryPlans;
+import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.v1.ArchiveServiceGrpc;
+import io.raftgraph.protocol.v1.ArchiveSource;
+import io.raftgraph.protocol.v1.ClusterMap;
+import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.v1.ReadArchiveLogRequest;
+import io.raftgraph.protocol.v1.ReadArchiveLogResponse;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The steps of a continuous backup. It has no thread and no clock: the caller repeats each step,
+ * and may run different steps concurrently. All its state is in the archive, so it may be killed at
+ * any point. A {@link BulkException} is final; a step may be repeated after any other exception.
+ */
+public final class Archiver {
+  private static final int MAX_CONCURRENT_READS = 128;
+
+  /**
+   * What the archive keeps.
+   *
+   * @param retention how far back a restore can go
+   * @param snapshotInterval the age at which a changed group gets a new snapshot
+   * @param minLogBytes the least growth of a log for which it gets one earlier
+   */
+  public record Options(Duration retention, Duration snapshotInterval, long minLogBytes) {}
+
+  private final ClusterSources sources;
+  private final ArchiveWriter writer;
+  private final TaskRunner tasks;
+  private final RandomGenerator random;
+  private final Options options;
+  private final Consumer<String> onGap;
+  private final SnapshotCopier snapshots;
+
+  private volatile @Nullable LogFollower follower;
+
+  /** Why the last chain of the manifest has ended, until the next one starts. */
+  private @Nullable String gapCause;
+
+  /** Whether a group has failed, so that its replicas or the recovery plan may have changed. */
+  private volatile boolean needsMap;
+
+  /**
+   * Opens or creates the archive of the cluster at {@code addresses}.
+   *
+   * @param onGap receives the cause when a chain ends
+   */
+  public Archiver(
+      NodeCaller caller,
+      List<String> addresses,
+      ObjectStore store,
+      TaskRunner tasks,
+      RandomGenerator random,
+      Options options,
+      Consumer<String> onGap) {
+    this.tasks = tasks;
+    this.random = random;
+    this.options = options;
+    this.onGap = onGap;
+    sources = new ClusterSources(caller, tasks, addresses);
+    sources.refreshMap();
+    writer = new ArchiveWriter(store, sources.getMap());
+    snapshots = new SnapshotCopier(sources, writer, tasks, options);
+  }
+
+  /** Returns the time before which the archive has all acknowledged writes; 0 if it is unknown. */
+  public long getCompleteTimeMs() {
+    LogFollower current = follower;
+    return current == null ? 0 : current.getLastIncrement().getCompleteTimeMs();
+  }
+
+  /** Returns whether {@link #getCompleteTimeMs} can be restored. */
+  public boolean isRestorable() {
+    LogFollower current = follower;
+    return current != null
+        && writer.getArchive().listChains().getLast().isRestorable(current.getLastIncrement());
+  }
+
+  /**
+   * Returns whether the archive has all writes that were acknowledged before this archiver began.
+   */
+  public boolean hasCaughtUp() {
+    LogFollower current = follower;
+    return current != null && current.hasCaughtUp();
+  }
+
+  /** Archives the new entries of all groups, and returns whether more are waiting. */
+  public boolean copyLogs() {
+    try {
+      LogFollower current = follower != null ? follower : openChain();
+      follower = current;
+      ClusterMap map = sources.getMap();
+      if (RecoveryPlans.getPlanId(map) != current.getChain().getPlanId()
+          && map.getRecoveryPlansCount() >= current.getChain().getPlanCount()) {
+        throw new LogFollower.GapException("admin force-leader has replaced a history");
+      }
+      LogFollower.Round round = current.runRound();
+      if (round.failure() != null) {
+        throw round.failure();
+      }
+      return round.hasBacklog();
+    } catch (LogFollower.GapException e) {
+      follower = null;
+      gapCause = requireNonNull(e.getMessage());
+      onGap.accept(gapCause);
+      return true;
+    } catch (RaftGraphException e) {
+      needsMap = true;
+      throw e;
+    }
+  }
+
+  /** Fetches the cluster map after a failure. A node that does not answer delays only this step. */
+  public void refreshMap() {
+    if (needsMap) {
+      needsMap = false;
+      sources.refreshMap();
+    }
+  }
+
+  public void copySnapshots() {
+    LogFollower current = follower;
+    if (current != null) {
+      Optional<RaftGraphException> failure = snapshots.copySnapshots(current);
+      if (failure.isPresent()) {
+        throw failure.get();
+      }
+    }
+  }
+
+  /** Data is deleted only if it is old by both the cluster's time and {@code nowMs}. */
+  public void pruneArchive(long nowMs) {
+    long completeTimeMs = getCompleteTimeMs();
+    if (completeTimeMs > 0) {
+      new Pruner(writer)
+          .pruneBefore(Math.min(nowMs, completeTimeMs) - options.retention().toMillis());
+    }
+  }
+
+  private LogFollower openChain() {
+    List<ChainReader> chains = writer.confirmManifest().listChains();
+    if (chains.isEmpty() || gapCause != null) {
+      startChain(chains.isEmpty() ? 1 : chains.getLast().chain().getNumber() + 1);
+    }
+    ChainReader last = writer.confirmManifest().listChains().getLast();
+    Increment increment = last.readLastIncrement();
+    writer.syncObject(
+        ArchiveFormat.getIncrementKey(last.chain(), increment.getNumber()), increment);
+    return new LogFollower(sources, writer, tasks, last.chain(), increment);
+  }
+
+  /**
+   * Starts at the present ends of the logs. They are no consistent cut, but what they depend on has
+   * committed, and so precedes the first confirmation of each group.
+   */
+  private void startChain(int number) {
+    ClusterMap map = sources.getMap();
+    Chain.Builder chain =
+        Chain.newBuilder()
+            .setNumber(number)
+            .setId(random.nextLong() | 1)
+            .setPlanId(RecoveryPlans.getPlanId(map))
+            .setPlanCount(map.getRecoveryPlansCount())
+            .setGapCause(Objects.requireNonNullElse(gapCause, ""));
+    List<ReadArchiveLogResponse> responses =
+        tasks.mapItems(
+            IntStream.rangeClosed(0, map.getShardsCount()).boxed().toList(),
+            MAX_CONCURRENT_READS,
+            shard -> readEnd(sources.createSource(chain.build(), shard)));
+    Increment.Builder first = Increment.newBuilder().setChainId(chain.getId());
+    for (ReadArchiveLogResponse response : responses) {
+      first
+          .setLatestTimeMs(Math.max(first.getLatestTimeMs(), response.getTimeMs()))
+          .setFeatureLevel(Math.max(first.getFeatureLevel(), response.getFeatureLevel()))
+          .addRangesBuilder()
+          .setEnd(response.getEnd());
+    }
+    writer.writeIncrement(chain.setStartTimeMs(first.getLatestTimeMs()).build(), first.build());
+    // After a failure, the next attempt confirms this manifest, or finds the gap again.
+    gapCause = null;
+    writer.updateManifest(manifest -> manifest.addChains(chain));
+  }
+
+  /** A confirmed end follows any rebuild of the group, whose entries have no causal order. */
+  private ReadArchiveLogResponse readEnd(ArchiveSource source) {
+    RaftGraphException failure =
+        new RaftGraphException(
+            ErrorCode.NO_QUORUM, "shard " + source.getShard() + " has no majority");
+    for (String address : sources.listAddresses(source.getShard())) {
+      try {
+        ReadArchiveLogResponse response =
+            sources.callNode(
+                address,
+                ArchiveServiceGrpc.getReadArchiveLogMethod(),
+                ReadArchiveLogRequest.newBuilder().setSource(source).build());
+        if (response.getConfirmedTimeMs() > 0 && response.getEnd().getIndex() > 0) {
+          return response;
+        }
+      } catch (RaftGraphException e) {
+        failure = e;
+      }
+      sources.chooseNextReplica(source.getShard());
+    }
+    throw failure;
+  }
+}

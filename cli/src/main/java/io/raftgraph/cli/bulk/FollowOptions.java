@@ -1,0 +1,118 @@
+package io.raftgraph.cli.bulk;
+
+import io.raftgraph.bulk.BulkException;
+import io.raftgraph.bulk.archive.backup.Archiver;
+import io.raftgraph.bulk.archive.store.ObjectStore;
+import io.raftgraph.cli.common.ClientOptions;
+import io.raftgraph.cli.common.OutputOptions;
+import io.raftgraph.client.NodeClient;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+import picocli.CommandLine.Option;
+
+/** The options of {@code backup --follow}, and its steps. */
+final class FollowOptions {
+  private static final long MIN_LOG_BYTES = 16 << 20;
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration MAX_PRUNE_INTERVAL = Duration.ofMinutes(10);
+
+  @Option(
+      names = "--follow",
+      description =
+          "Keep an archive up to date, from which any time can be restored. Needs the admin role.")
+  boolean isFollowing;
+
+  @Option(
+      names = "--keep",
+      paramLabel = "DURATION",
+      description = "How far back the archive can be restored. Older data is deleted. Default: 7d.")
+  Duration retention = Duration.ofDays(7);
+
+  @Option(
+      names = "--snapshot-interval",
+      paramLabel = "DURATION",
+      description = "The longest time between two snapshots of a shard that changes. Default: 6h.")
+  Duration snapshotInterval = Duration.ofHours(6);
+
+  @Option(
+      names = "--interval",
+      paramLabel = "DURATION",
+      description = "The time between two reads of the logs. Default: 500ms.")
+  Duration interval = Duration.ofMillis(500);
+
+  @Option(
+      names = "--report-interval",
+      paramLabel = "DURATION",
+      description = "The time between two reports of the lag. Default: 10s.")
+  Duration reportInterval = Duration.ofSeconds(10);
+
+  /** Without {@code --follow}, returns once the archive can restore the time of this call. */
+  void runArchiver(StoreOptions location, ClientOptions connection, OutputOptions output)
+      throws IOException, InterruptedException {
+    if (Stream.of(retention, snapshotInterval, interval, reportInterval)
+        .anyMatch(duration -> duration.toMillis() < 10)) {
+      throw output.createUsageError(
+          "--keep, --snapshot-interval, --interval and --report-interval must be at least 10ms");
+    }
+    try (ObjectStore store = location.createStore();
+        NodeClient client = connection.createBuilder().createNodeClient();
+        RepeatedSteps steps = new RepeatedSteps(output)) {
+      Archiver archiver =
+          new Archiver(
+              client::callNode,
+              connection.getAddresses(),
+              store,
+              steps.getTasks(),
+              new SecureRandom(),
+              new Archiver.Options(retention, snapshotInterval, MIN_LOG_BYTES),
+              cause -> printGapAlert(cause, output));
+      steps.repeatWhileBehind("reading the logs", interval, archiver::copyLogs);
+      steps.repeatStep("fetching the cluster map", POLL_INTERVAL, archiver::refreshMap);
+      steps.repeatStep("copying snapshots", POLL_INTERVAL, archiver::copySnapshots);
+      LongSupplier getTimeMs = () -> archiver.isRestorable() ? archiver.getCompleteTimeMs() : 0;
+      if (isFollowing) {
+        steps.repeatStep("reporting", reportInterval, () -> steps.printLag(getTimeMs.getAsLong()));
+        steps.repeatStep(
+            "pruning",
+            Collections.min(List.of(retention.dividedBy(10), MAX_PRUNE_INTERVAL)),
+            () -> pruneArchive(archiver, steps));
+        steps.awaitCompletion();
+      } else {
+        steps.repeatStep(
+            "waiting",
+            interval,
+            () -> {
+              if (archiver.hasCaughtUp() && archiver.isRestorable()) {
+                steps.finishSteps();
+              }
+            });
+        steps.awaitCompletion();
+        pruneArchive(archiver, steps);
+        steps.printLag(getTimeMs.getAsLong());
+      }
+    }
+  }
+
+  /** Damage in the old part of an archive must not end its growth. */
+  private static void pruneArchive(Archiver archiver, RepeatedSteps steps) {
+    try {
+      archiver.pruneArchive(System.currentTimeMillis());
+    } catch (BulkException e) {
+      steps.printWarning("pruning failed: " + e.getMessage());
+    }
+  }
+
+  private static void printGapAlert(String cause, OutputOptions output) {
+    output
+        .getErrorWriter()
+        .printf(
+            "ALERT: the archive has a gap, because %s. A new chain starts; no later time can be restored until it has all snapshots.%n",
+            cause)
+        .flush();
+  }
+}
