@@ -21,6 +21,7 @@
     <module>graph</module>
     <module>index</module>
     <module>cypher</module>
+    <module>bolt</module>
     <module>engine</module>
     <module>server</module>
     <module>bulk</module>
@@ -117,6 +118,11 @@
       </dependency>
       <dependency>
         <groupId>io.raftgraph</groupId>
+        <artifactId>raftgraph-bolt</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.raftgraph</groupId>
         <artifactId>raftgraph-engine</artifactId>
         <version>${project.version}</version>
       </dependency>
@@ -189,6 +195,11 @@
         <groupId>com.tngtech.archunit</groupId>
         <artifactId>archunit</artifactId>
         <version>1.5.1</version>
+      </dependency>
+      <dependency>
+        <groupId>org.neo4j.driver</groupId>
+        <artifactId>neo4j-java-driver</artifactId>
+        <version>6.3.0</version>
       </dependency>
       <dependency>
         <groupId>org.awaitility</groupId>

@@ -27,6 +27,10 @@ grpc:
 http:
   listen_address: 127.0.0.1:7401
   # advertised_address: db1.example.com:7401
+# For Neo4j's drivers and cypher-shell. Without listen_address, the node serves no Bolt.
+bolt:
+  listen_address: 127.0.0.1:7687
+  # advertised_address: db1.example.com:7687
 peer:
   listen_address: 127.0.0.1:7402
   # advertised_address: db1.example.com:7402

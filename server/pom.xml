@@ -12,6 +12,10 @@
   <dependencies>
     <dependency>
       <groupId>io.raftgraph</groupId>
+      <artifactId>raftgraph-bolt</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.raftgraph</groupId>
       <artifactId>raftgraph-engine</artifactId>
     </dependency>
     <dependency>
@@ -66,4 +70,20 @@
       <artifactId>micrometer-registry-prometheus</artifactId>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <configuration>
+          <archive>
+            <manifest>
+              <!-- The version in the Bolt agent string. -->
+              <addDefaultImplementationEntries>true</addDefaultImplementationEntries>
+            </manifest>
+          </archive>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

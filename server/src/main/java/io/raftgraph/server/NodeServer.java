@@ -12,6 +12,7 @@ import io.raftgraph.server.api.ReceiveBudget;
 import io.raftgraph.server.api.RequestDispatcher;
 import io.raftgraph.server.api.RequestMetrics;
 import io.raftgraph.server.api.SendBudget;
+import io.raftgraph.server.bolt.BoltServer;
 import io.raftgraph.server.config.NodeDirectories;
 import io.raftgraph.server.config.ServerConfig;
 import io.raftgraph.server.config.ServerSettings;
@@ -68,6 +69,7 @@ public final class NodeServer {
   private final ApiContext api;
   private final NodeCypherService cypher;
   private final GrpcServer grpcServer;
+  private final BoltServer boltServer;
   private final ReadinessMonitor readiness;
   private volatile @Nullable Engine runningEngine;
 
@@ -116,6 +118,7 @@ public final class NodeServer {
             tls);
     cypher = new NodeCypherService(settings, api.authenticator(), registry);
     grpcServer = new GrpcServer(api, GrpcStreamHandlers.createHandlers(api));
+    boltServer = new BoltServer(api, cypher, config.getBoltAddress());
     readiness = new ReadinessMonitor(loops.size(), grpcServer::setReady);
   }
 
@@ -135,7 +138,9 @@ public final class NodeServer {
         api,
         new HttpServer.Sources(
             readiness::isReady, registry::scrape, HttpSubscriber::openStream, cypher));
+    boltServer.start(registry);
     Engine engine = starter.awaitEngine(sockets, api.loops().get(0).getIoLoop());
+    engine.getNode().setBoltAddress(config.getBoltAddress());
     CredentialStore.install(engine, api.authenticator());
     // Peers refuse a replacement on a new host until replace-node has described it.
     starter.pollSeeds(
@@ -205,7 +210,8 @@ public final class NodeServer {
           requestMetrics.getPendingCount() == 0
               && cypher.isIdle()
               && api.sendBudget().isUnused()
-              && !grpcServer.hasOpenUnaryCalls();
+              && !grpcServer.hasOpenUnaryCalls()
+              && !boltServer.isResponding();
       idlePollCount = isIdle ? idlePollCount + 1 : 0;
     } while (idlePollCount < 2 && System.nanoTime() - deadlineNs < 0);
     grpcServer

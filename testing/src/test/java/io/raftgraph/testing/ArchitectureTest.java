@@ -31,6 +31,7 @@ class ArchitectureTest {
           "graph",
           "index",
           "cypher",
+          "bolt",
           "engine",
           "server",
           "bulk",
@@ -59,8 +60,9 @@ class ArchitectureTest {
     "graph, protocol storage",
     "index, protocol storage graph",
     "cypher, ''",
+    "bolt, cypher",
     "engine, protocol storage graph index raft",
-    "server, protocol storage graph index cypher raft engine",
+    "server, bolt protocol storage graph index cypher raft engine",
     "bulk, protocol client storage graph raft engine server",
     "bench, protocol client server",
     "cli, protocol storage graph engine server client bulk bench"

@@ -27,6 +27,7 @@ public final class AnswerChecker {
   private final LongAdder correctCount = new LongAdder();
   private final LongAdder wrongCount = new LongAdder();
   private final LongAdder undecidedCount = new LongAdder();
+  private boolean ignoresTruncation;
 
   public AnswerChecker(
       Workload workload, WriteHistory history, int stepBudget, Violations violations) {
@@ -34,6 +35,11 @@ public final class AnswerChecker {
     this.stepBudget = stepBudget;
     this.violations = violations;
     model = new GraphModel(workload, history);
+  }
+
+  /** Accepts an answer that is right with either value of its {@code truncated} flag. */
+  public void ignoreTruncation() {
+    ignoresTruncation = true;
   }
 
   /** Returns the counts of all answers that this checker has examined. */
@@ -71,7 +77,7 @@ public final class AnswerChecker {
           violations.addViolation(
               "payment %d got an answer to %s with a lag above max_lag_ms"
                   .formatted(log.getPayment(row), query));
-        } else if (matchAnswer(log, check, query)) {
+        } else if (matchAnswer(log, check, query) || matchWithOtherFlag(log, check, query)) {
           correctCount.increment();
         } else if (answer.isBudgetExhausted()) {
           undecidedCount.increment();
@@ -89,6 +95,20 @@ public final class AnswerChecker {
                       : ", with lags of up to " + answer.lags.getMaxLagMs() + " ms"));
         }
       }
+    }
+
+    private boolean matchWithOtherFlag(AnswerLog log, RiskCheck check, RiskQuery query) {
+      if (!ignoresTruncation) {
+        return false;
+      }
+      boolean wasExhausted = answer.isBudgetExhausted();
+      answer.remainingSteps = stepBudget;
+      answer.digest.setTruncated(!answer.digest.isTruncated());
+      boolean matches = matchAnswer(log, check, query);
+      if (wasExhausted) {
+        answer.remainingSteps = -1;
+      }
+      return matches;
     }
 
     private boolean matchAnswer(AnswerLog log, RiskCheck check, RiskQuery query) {

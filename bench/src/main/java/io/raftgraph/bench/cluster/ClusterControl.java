@@ -16,6 +16,8 @@ public interface ClusterControl extends Closeable {
 
   List<String> getGrpcAddresses();
 
+  BoltEndpoint getBoltEndpoint();
+
   /** Returns a new builder with the cluster's addresses and credentials. */
   ClientBuilder createClientBuilder();
 

@@ -47,6 +47,7 @@ public final class FraudDemo {
     try (ClusterControl cluster = launcher.startCluster(SHAPE);
         RaftGraphClient client =
             RaftGraphClient.newBuilder(cluster.getGrpcAddresses()).setTimeout(TIMEOUT).connect()) {
+      output.accept("Bolt drivers can connect to " + cluster.getBoltEndpoint().uri());
       return new FraudDemo(cluster, client, duration, output).runScenario();
     }
   }

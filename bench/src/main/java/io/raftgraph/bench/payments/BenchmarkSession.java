@@ -30,6 +30,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.neo4j.driver.Driver;
 
 /** A cluster, its data set and the clients of any number of consecutive {@link PaymentRun}s. */
 public final class BenchmarkSession implements Closeable {
@@ -50,6 +51,8 @@ public final class BenchmarkSession implements Closeable {
 
   /** Replaces the root token of a secured cluster that the session has started. */
   private @Nullable String applicationToken;
+
+  private @Nullable Driver boltDriver;
 
   /** Starts the cluster, unless it is external. {@code progress} receives lines for the user. */
   public BenchmarkSession(SessionOptions options, Consumer<String> progress)
@@ -161,6 +164,15 @@ public final class BenchmarkSession implements Closeable {
         applicationToken);
   }
 
+  /** Returns a driver that has the cluster's routing table, and closes with the session. */
+  public synchronized Driver getBoltDriver() {
+    if (boltDriver == null) {
+      boltDriver = getControl().getBoltEndpoint().openDriver(getRequestThreadCount());
+      boltDriver.verifyConnectivity();
+    }
+    return boltDriver;
+  }
+
   public ClusterControl getControl() {
     return requireNonNull(
         control, "the nodes of an external cluster cannot be killed or restarted");
@@ -203,6 +215,9 @@ public final class BenchmarkSession implements Closeable {
   @Override
   public void close() throws IOException {
     clientGroups.values().forEach(ClientGroup::close);
+    if (boltDriver != null) {
+      boltDriver.close();
+    }
     if (control != null) {
       control.close();
     }

@@ -10,11 +10,16 @@ import io.raftgraph.bench.cluster.ClusterStatuses;
 import io.raftgraph.bench.cluster.CpuTimes;
 import io.raftgraph.bench.cluster.NodeCounters;
 import io.raftgraph.bench.cluster.RaftGraphTarget;
+import io.raftgraph.bench.cypher.CypherCheck;
+import io.raftgraph.bench.cypher.CypherTarget;
 import io.raftgraph.bench.load.LatencySeries;
 import io.raftgraph.bench.load.PaymentLoad;
+import io.raftgraph.bench.load.PaymentTarget;
 import io.raftgraph.bench.load.Schedule;
+import io.raftgraph.bench.workload.Keys;
 import io.raftgraph.bench.workload.Variant;
 import io.raftgraph.bench.workload.Workload;
+import io.raftgraph.client.RaftGraphClient;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.StatusResponse;
@@ -95,16 +100,8 @@ public final class PaymentRun {
                     * ACCOUNT_BYTES_PER_PAYMENT
                 : 0));
     consumers = new ConsumerFleet(session, schedule, load, violations);
-    List<RaftGraphTarget> targets =
-        session.getRequestClients().stream()
-            .map(
-                client ->
-                    new RaftGraphTarget(
-                        client,
-                        workload.getDataSet().getKeys(),
-                        session.getOptions().separatesReads(),
-                        violations))
-            .toList();
+    List<PaymentTarget> targets =
+        session.getRequestClients().stream().map(this::createTarget).toList();
     awaitIndexes();
     // A lagging read must not miss the end of the data set or of the previous run.
     Duration delay =
@@ -124,6 +121,19 @@ public final class PaymentRun {
             .formatted(schedule.getRate(), schedule.getDuration().toSeconds()));
     schedule.startClock(delay);
     load.start(targets);
+  }
+
+  private PaymentTarget createTarget(RaftGraphClient client) {
+    Keys keys = session.getWorkload().getDataSet().getKeys();
+    PaymentTarget target =
+        new RaftGraphTarget(client, keys, session.getOptions().separatesReads(), violations);
+    return usesCypher()
+        ? new CypherTarget(target, session.getBoltDriver(), new CypherCheck(keys), violations)
+        : target;
+  }
+
+  private boolean usesCypher() {
+    return session.getOptions().checkFormat() == CheckFormat.CYPHER;
   }
 
   /**
@@ -243,6 +253,9 @@ public final class PaymentRun {
             session.getHistory(),
             AnswerChecker.DEFAULT_STEP_BUDGET,
             violations);
+    if (usesCypher()) {
+      checker.ignoreTruncation();
+    }
     AnswerChecker.Result answers = checker.checkAnswers(load.getAnswers());
     return new Result(
         load,

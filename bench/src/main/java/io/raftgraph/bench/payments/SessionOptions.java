@@ -12,7 +12,6 @@ import java.util.function.Supplier;
 /**
  * The cluster, data and clients of a {@link BenchmarkSession}.
  *
- * @param separatesReads whether each traversal of a check is a request of its own
  * @param generator this process's share of the data set, the payments and the consumer sets
  * @param threadCount the generator's I/O threads; 0 selects a number from its cores
  * @param consumerSetCount the number of sets of consumers that each cover all shards
@@ -24,7 +23,7 @@ public record SessionOptions(
     Variant variant,
     BenchmarkSchema schema,
     Set<PaymentPart> parts,
-    boolean separatesReads,
+    CheckFormat checkFormat,
     Partition generator,
     int threadCount,
     int consumerSetCount,
@@ -52,6 +51,10 @@ public record SessionOptions(
     }
   }
 
+  public boolean separatesReads() {
+    return checkFormat == CheckFormat.SEPARATE_READS;
+  }
+
   public SessionOptions withConsumers(int setCount, int countPerSet) {
     return new SessionOptions(
         cluster,
@@ -60,7 +63,7 @@ public record SessionOptions(
         variant,
         schema,
         parts,
-        separatesReads,
+        checkFormat,
         generator,
         threadCount,
         setCount,

@@ -13,7 +13,7 @@ import java.util.stream.Collectors;
 
 /** Formats a cluster's status for a terminal, with its problems first. */
 final class StatusFormatter {
-  private static final String NODE_ROW = "%-5s %-12s %-24s %-12s %8s %8s %12s%n";
+  private static final String NODE_ROW = "%-5s %-12s %-24s %-12s %8s %8s %12s  %s%n";
   private static final String INDEX_ROW = "%-5s %-13s %-11s %-17s %s%n";
   private static final String SHARD_ROW = "%-9s %s%n";
 
@@ -36,7 +36,7 @@ final class StatusFormatter {
                 status.getFeatureLevel()));
     text.append(
         NODE_ROW.formatted(
-            "NODE", "RACK", "ADDRESS", "STATE", "REPLICAS", "LEADERS", "LAG ENTRIES"));
+            "NODE", "RACK", "ADDRESS", "STATE", "REPLICAS", "LEADERS", "LAG ENTRIES", "BOLT"));
     status.getNodesList().forEach(node -> text.append(formatNode(node, status)));
 
     String indexRows =
@@ -83,9 +83,8 @@ final class StatusFormatter {
         node.getReachable() ? reachableState : "UNREACHABLE",
         replicas.size(),
         replicas.stream().filter(replica -> replica.getRole() == ReplicaStatus.Role.LEADER).count(),
-        node.getReachable()
-            ? replicas.stream().mapToLong(ReplicaStatus::getLagEntries).sum()
-            : "-");
+        node.getReachable() ? replicas.stream().mapToLong(ReplicaStatus::getLagEntries).sum() : "-",
+        node.getBoltAddress().isEmpty() ? "-" : node.getBoltAddress());
   }
 
   private static String formatIndex(int nodeId, TraversalIndexStatus index, int shardCount) {

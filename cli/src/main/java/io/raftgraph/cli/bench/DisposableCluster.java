@@ -1,5 +1,6 @@
 package io.raftgraph.cli.bench;
 
+import io.raftgraph.bench.cluster.BoltEndpoint;
 import io.raftgraph.bench.cluster.ClusterControl;
 import io.raftgraph.bench.cluster.MemoryGroup;
 import io.raftgraph.bench.cluster.SlowFault;
@@ -8,6 +9,7 @@ import io.raftgraph.cli.cluster.Directories;
 import io.raftgraph.cli.cluster.LocalCluster;
 import io.raftgraph.cli.cluster.LocalNode;
 import io.raftgraph.cli.cluster.PortRange;
+import io.raftgraph.cli.common.ClientCredentials;
 import io.raftgraph.client.ClientBuilder;
 import java.io.Closeable;
 import java.io.IOException;
@@ -42,6 +44,15 @@ final class DisposableCluster implements ClusterControl {
   @Override
   public List<String> getGrpcAddresses() {
     return cluster.getGrpcAddresses();
+  }
+
+  @Override
+  public BoltEndpoint getBoltEndpoint() {
+    ClientCredentials credentials = cluster.getCredentials();
+    return new BoltEndpoint(
+        "neo4j://" + cluster.getNode(1).boltAddress(),
+        credentials.caCertificate(),
+        credentials.token());
   }
 
   @Override

@@ -4,6 +4,7 @@ import io.raftgraph.bench.cluster.BenchmarkSchema;
 import io.raftgraph.bench.cluster.ClusterShape;
 import io.raftgraph.bench.load.Partition;
 import io.raftgraph.bench.load.PaymentPart;
+import io.raftgraph.bench.payments.CheckFormat;
 import io.raftgraph.bench.payments.Profile;
 import io.raftgraph.bench.payments.SessionOptions;
 import io.raftgraph.bench.workload.DataSet;
@@ -93,6 +94,11 @@ public final class ProfileOptions {
   boolean separatesReads;
 
   @Option(
+      names = "--cypher",
+      description = "Sends each risk check as one Cypher statement over Bolt.")
+  boolean usesCypher;
+
+  @Option(
       names = "--only",
       paramLabel = "writes|checks",
       description = "Sends only this part of each payment.")
@@ -179,11 +185,21 @@ public final class ProfileOptions {
         workloadVariant,
         schema,
         onlyPart == null ? EnumSet.allOf(PaymentPart.class) : EnumSet.of(onlyPart),
-        separatesReads,
+        selectCheckFormat(workloadVariant, output),
         new Partition(generatorIndex, generatorCount),
         threadCount,
         setCount,
         Math.ceilDiv(consumerCount, setCount));
+  }
+
+  private CheckFormat selectCheckFormat(Variant workloadVariant, ReportOptions output) {
+    if (!usesCypher) {
+      return separatesReads ? CheckFormat.SEPARATE_READS : CheckFormat.MULTI_READ;
+    }
+    output.requireUsage(
+        !separatesReads && !usesExternalCluster() && !workloadVariant.isRelaxed(),
+        "--cypher excludes --separate-reads, --address and --variant relaxed");
+    return CheckFormat.CYPHER;
   }
 
   private BenchmarkSchema selectSchema(ReportOptions output) {

@@ -50,7 +50,8 @@ final class ClusterStartCommand implements Runnable {
   @Option(
       names = "--base-port",
       paramLabel = "N",
-      description = "The first port; each node takes three. Default: 7400.")
+      description =
+          "The first port; each node takes three, and one for Bolt from 287 above it. Default: 7400.")
   @Nullable Integer basePort;
 
   @Option(
@@ -97,8 +98,13 @@ final class ClusterStartCommand implements Runnable {
       output
           .getWriter()
           .printf(
-              "node %d  %s  pid %d  gRPC %s  HTTP %s%n",
-              node.id(), node.rack(), node.pid(), node.grpcAddress(), node.httpAddress());
+              "node %d  %s  pid %d  gRPC %s  HTTP %s  Bolt %s%n",
+              node.id(),
+              node.rack(),
+              node.pid(),
+              node.grpcAddress(),
+              node.httpAddress(),
+              node.boltAddress().isEmpty() ? "-" : node.boltAddress());
     }
   }
 

@@ -9,6 +9,7 @@ import io.raftgraph.protocol.v1.NodeInfo;
 import io.raftgraph.server.config.ConfigFile;
 import io.raftgraph.server.config.NodeDirectories;
 import io.raftgraph.server.config.ServerConfig;
+import io.raftgraph.server.config.ServerSettings;
 import io.raftgraph.server.security.InitPermit;
 import io.raftgraph.storage.file.LocalFileSystem;
 import io.raftgraph.storage.file.PrivateFiles;
@@ -141,6 +142,10 @@ public final class LocalCluster {
     getProcess(nodeId).requireRunning();
   }
 
+  public ClientCredentials getCredentials() {
+    return credentials;
+  }
+
   public ClientBuilder createClientBuilder() {
     return credentials.createClientBuilder(getGrpcAddresses());
   }
@@ -196,6 +201,7 @@ public final class LocalCluster {
   private void launchStoppedNodes(Collection<Integer> nodeIds) {
     List<Integer> stoppedIds = nodeIds.stream().distinct().filter(id -> !isRunning(id)).toList();
     for (int id : stoppedIds) {
+      assignBoltAddress(id);
       // Keeps cluster.json current if the directory was moved or the configuration edited.
       registerNode(id, ConfigFile.read(getConfigFile(id)), getNode(id).cpuList());
       getProcess(id).awaitExit();
@@ -208,6 +214,16 @@ public final class LocalCluster {
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Earlier releases wrote no Bolt setting, and refuse one. */
+  private void assignBoltAddress(int nodeId) {
+    String key = ServerSettings.BOLT.listenAddress().key();
+    if (program.home() == null && !ConfigFile.read(getConfigFile(nodeId)).containsKey(key)) {
+      List<String> assigned = getNodes().stream().map(LocalNode::boltAddress).toList();
+      updateSettings(
+          nodeId, Map.of(key, NodeLayout.findBoltAddress(file.basePort(), nodeId, assigned)));
     }
   }
 
@@ -252,6 +268,7 @@ public final class LocalCluster {
     Map<String, String> settings = ConfigFile.read(getConfigFile(1));
     settings.remove(IndexSettings.IS_INDEX_NODE.key());
     settings.remove(IndexSettings.HOLDS_REPLICAS.key());
+    settings.remove(ServerSettings.BOLT.listenAddress().key());
     settings.putAll(NodeLayout.createIdentitySettings(file.basePort(), id, rack));
     settings.putAll(overrides);
     configureNode(id, settings, "");
@@ -352,6 +369,7 @@ public final class LocalCluster {
                 pid,
                 info.getGrpcAddress(),
                 info.getHttpAddress(),
+                config.getBoltAddress(),
                 info.getPeerAddress(),
                 config.getDataDirectory().toString(),
                 cpuList));

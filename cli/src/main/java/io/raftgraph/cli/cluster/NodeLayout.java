@@ -19,6 +19,11 @@ import java.util.stream.Stream;
  */
 public final class NodeLayout {
   private static final int PORTS_PER_NODE = 3;
+
+  /** Gives node 1 of a default cluster 7687, the port that drivers assume. */
+  private static final int BOLT_PORT_OFFSET = 287;
+
+  private static final int MAX_PORT = 65535;
   private static final int MAX_EVENT_LOOPS = 4;
   private static final long MIN_HEAP_MIB = 256;
   private static final long MAX_HEAP_MIB = 6144;
@@ -102,6 +107,18 @@ public final class NodeLayout {
                 .formatted(nodeId, port, e.getMessage()));
       }
     }
+  }
+
+  /**
+   * Returns the Bolt address of {@code nodeId}, skipping ports that are in use, as by Neo4j, or in
+   * {@code assignedAddresses}. The result is empty if no port is left.
+   */
+  static String findBoltAddress(int basePort, int nodeId, List<String> assignedAddresses) {
+    return IntStream.rangeClosed(basePort + BOLT_PORT_OFFSET + nodeId - 1, MAX_PORT)
+        .filter(port -> !assignedAddresses.contains(formatAddress(port)) && isPortFree(port))
+        .mapToObj(NodeLayout::formatAddress)
+        .findFirst()
+        .orElse("");
   }
 
   private static boolean isPortFree(int port) {

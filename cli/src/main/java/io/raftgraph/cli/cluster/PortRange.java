@@ -17,13 +17,13 @@ import java.util.concurrent.ThreadLocalRandom;
  * that use this class.
  */
 public final class PortRange implements AutoCloseable {
-  public static final int PORT_COUNT = 127;
+  public static final int PORT_COUNT = 383;
 
   private static final int DEFAULT_FIRST_PORT = 20_000;
   private static final int FIRST_UNPRIVILEGED_PORT = 1024;
   private static final Path EPHEMERAL_RANGE_FILE =
       Path.of("/proc/sys/net/ipv4/ip_local_port_range");
-  private static final int RANGE_COUNT = 96;
+  private static final int RANGE_COUNT = 32;
 
   private final ServerSocket reservation;
 

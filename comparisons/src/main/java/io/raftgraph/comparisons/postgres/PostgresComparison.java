@@ -7,6 +7,7 @@ import io.raftgraph.bench.load.Partition;
 import io.raftgraph.bench.load.PaymentLoad;
 import io.raftgraph.bench.load.PaymentPart;
 import io.raftgraph.bench.payments.BenchmarkSession;
+import io.raftgraph.bench.payments.CheckFormat;
 import io.raftgraph.bench.payments.PaymentRun;
 import io.raftgraph.bench.payments.PaymentsReport;
 import io.raftgraph.bench.payments.Profile;
@@ -126,7 +127,7 @@ public final class PostgresComparison implements Callable<Integer> {
             variant,
             schema,
             EnumSet.allOf(PaymentPart.class),
-            separatesReads,
+            separatesReads ? CheckFormat.SEPARATE_READS : CheckFormat.MULTI_READ,
             Partition.WHOLE,
             2 * options.threadCount - 1,
             VertexStore.Watchable.CONSUMER_SET_COUNT,

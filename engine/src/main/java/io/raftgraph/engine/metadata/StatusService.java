@@ -197,6 +197,7 @@ public final class StatusService {
         .ifPresent(status::setTraversalIndex);
     return status
         .setReachable(true)
+        .setBoltAddress(loop.getNode().getBoltAddress())
         .setBootId(replicas.getStorage().getWal().getWitnessGeneration())
         .setFeatureLevel(topology.getFeatureLevel())
         .setMaxFeatureLevel(loop.getNode().getConfig().featureRange().max())

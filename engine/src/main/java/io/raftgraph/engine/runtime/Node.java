@@ -34,6 +34,7 @@ public final class Node {
   private final DiskStalls diskStalls;
   private final IndexNodes indexNodes;
   private volatile long activeUntilNs;
+  private volatile String boltAddress = "";
   private volatile boolean isStopping;
   private volatile boolean isFenced;
   private volatile LongSupplier clusterTimeMs = () -> 0;
@@ -139,6 +140,15 @@ public final class Node {
 
   public List<Problem> listProblems() {
     return problemSources.stream().flatMap(source -> source.get().stream()).toList();
+  }
+
+  /** Returns the advertised Bolt address, which is not in the cluster map. Empty without one. */
+  public String getBoltAddress() {
+    return boltAddress;
+  }
+
+  public void setBoltAddress(String boltAddress) {
+    this.boltAddress = boltAddress;
   }
 
   /** Records that a planned stop has begun, which cannot be cancelled. */

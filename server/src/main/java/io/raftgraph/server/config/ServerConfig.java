@@ -67,7 +67,9 @@ public record ServerConfig(Settings settings, Path baseDirectory) {
       config.validateTlsHosts();
     }
     for (ListenerSettings listener : ServerSettings.LISTENERS) {
-      config.validateListener(listener, allowInsecure);
+      if (listener.isEnabled(config.settings)) {
+        config.validateListener(listener, allowInsecure);
+      }
     }
     return config;
   }
@@ -102,6 +104,13 @@ public record ServerConfig(Settings settings, Path baseDirectory) {
         .setHttpAddress(ServerSettings.HTTP.getAdvertisedAddress(settings).toString())
         .setPeerAddress(ServerSettings.PEER.getAdvertisedAddress(settings).toString())
         .build();
+  }
+
+  /** Returns the advertised Bolt address, or an empty string if Bolt is disabled. */
+  public String getBoltAddress() {
+    return ServerSettings.BOLT.isEnabled(settings)
+        ? ServerSettings.BOLT.getAdvertisedAddress(settings).toString()
+        : "";
   }
 
   private static String getEnvironmentName(Setting<?> setting) {

@@ -73,11 +73,24 @@ public final class ServerSettings {
   public static final ListenerSettings PEER =
       ListenerSettings.create("peer", 7402, "traffic between nodes");
 
+  /**
+   * Serves Neo4j's drivers. It has no default, because any default port would collide where a
+   * configuration without it runs beside another node or Neo4j. The sample configuration and {@code
+   * cluster start} set it. See journal/bolt.md.
+   */
+  public static final ListenerSettings BOLT = ListenerSettings.createOptional("bolt", "Bolt");
+
+  public static final Setting<Optional<String>> BOLT_AGENT =
+      createOptional(
+          "bolt.agent",
+          "The server name that Bolt drivers see. Default: Neo4j/5.26.0 compatible (raftgraph VERSION).",
+          text -> text);
+
   public static final Setting<Duration> CONNECTION_IDLE_TIMEOUT =
       Setting.ofDuration(
           "node.connection_idle_timeout",
           "75s",
-          "A gRPC or HTTP connection without a request in progress is closed after this time.");
+          "A gRPC or HTTP connection without a request in progress is closed after this time, and an idle Bolt transaction is rolled back.");
   public static final Setting<Long> PEER_SEND_BUFFER_SIZE =
       Setting.ofSize(
           "peer.send_buffer_size",
@@ -139,7 +152,7 @@ public final class ServerSettings {
           "Whether routing, status, metrics and force-leader ignore security.credential_timeout.");
 
   static final List<Setting<?>> REQUIRED = List.of(CLUSTER_NAME, NODE_ID, DATA_DIRECTORY);
-  static final List<ListenerSettings> LISTENERS = List.of(GRPC, HTTP, PEER);
+  static final List<ListenerSettings> LISTENERS = List.of(GRPC, HTTP, PEER, BOLT);
 
   private ServerSettings() {}
 
@@ -150,7 +163,7 @@ public final class ServerSettings {
     for (ListenerSettings listener : LISTENERS) {
       Collections.addAll(definitions, listener.listenAddress(), listener.advertisedAddress());
     }
-    Collections.addAll(definitions, CONNECTION_IDLE_TIMEOUT, PEER_SEND_BUFFER_SIZE);
+    Collections.addAll(definitions, BOLT_AGENT, CONNECTION_IDLE_TIMEOUT, PEER_SEND_BUFFER_SIZE);
     Collections.addAll(definitions, MAX_PENDING_REQUESTS, MAX_PENDING_SIZE, CYCLE_INTERVAL);
     Collections.addAll(
         definitions, TLS_CERTIFICATE, TLS_PRIVATE_KEY, TLS_CA_CERTIFICATE, ROOT_TOKEN_HASH);

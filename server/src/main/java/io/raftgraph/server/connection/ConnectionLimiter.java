@@ -28,9 +28,10 @@ import org.slf4j.LoggerFactory;
 public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
   private static final Logger LOG = LoggerFactory.getLogger(ConnectionLimiter.class);
 
-  /** Two client listeners and the peer listener leave about 3/8 of the descriptors unused. */
+  /** All listeners together leave about a quarter of the descriptors unused. */
   private static final int CLIENT_DESCRIPTOR_DIVISOR = 4;
 
+  private static final int BOLT_DESCRIPTOR_DIVISOR = 8;
   private static final int HANDSHAKE_DESCRIPTOR_DIVISOR = 16;
   private static final long HEAP_BYTES_PER_CONNECTION = 64 << 10;
   private static final int UNAUTHENTICATED_HEAP_DIVISOR = 32;
@@ -82,6 +83,11 @@ public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
    */
   public static ConnectionLimiter createForClients(ToIntFunction<Channel> requestCounter) {
     return create(CLIENT_DESCRIPTOR_DIVISOR, requestCounter);
+  }
+
+  /** Like {@link #createForClients}, with half as many file descriptors. */
+  public static ConnectionLimiter createForBolt(ToIntFunction<Channel> requestCounter) {
+    return create(BOLT_DESCRIPTOR_DIVISOR, requestCounter);
   }
 
   /** Creates a limiter for connections that {@link #releaseConnection} after their handshake. */

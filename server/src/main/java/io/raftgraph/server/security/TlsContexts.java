@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 public record TlsContexts(
     SslContext grpc,
     SslContext http,
+    SslContext bolt,
     PeerTls peerServer,
     PeerTls peerClient,
     NodeCertificate certificate) {
@@ -54,6 +55,7 @@ public record TlsContexts(
           GrpcSslContexts.configure(SslContextBuilder.forServer(key, chain), provider).build(),
           // Netty's BoringSSL engine ends its output at close_notify, the half-close of TLS 1.3.
           SslContextBuilder.forServer(key, chain).sslProvider(SslProvider.JDK).build(),
+          SslContextBuilder.forServer(key, chain).sslProvider(provider).build(),
           new PeerTls(
               SslContextBuilder.forServer(key, chain)
                   .trustManager(authority)

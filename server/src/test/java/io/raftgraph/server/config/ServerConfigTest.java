@@ -37,6 +37,13 @@ class ServerConfigTest {
   }
 
   @Test
+  void boltListensOnlyIfItsAddressIsSet() throws IOException {
+    assertThat(load(MINIMAL, Map.of(), false).getBoltAddress()).isEmpty();
+    assertThat(load(MINIMAL + "bolt.listen_address: localhost:9", Map.of(), false).getBoltAddress())
+        .isEqualTo("localhost:9");
+  }
+
+  @Test
   void environmentOverridesTheFile() throws IOException {
     assertThat(load(MINIMAL, Map.of("RAFTGRAPH_NODE_ID", "17"), false).getNodeId()).isEqualTo(17);
   }
@@ -95,6 +102,7 @@ class ServerConfigTest {
       grpc.listen_address: 0.0.0.0:7400  | --insecure
       http.listen_address: 0.0.0.0:7401  | --insecure
       peer.listen_address: 0.0.0.0:7402  | --insecure
+      bolt.listen_address: 0.0.0.0:7687  | --insecure
       """)
   void invalidOrUnsafeSettingIsRefused(String line, String expectedMessage) {
     assertThatThrownBy(() -> load(MINIMAL + line, Map.of(), false))

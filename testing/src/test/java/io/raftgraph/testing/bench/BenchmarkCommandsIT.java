@@ -90,6 +90,21 @@ class BenchmarkCommandsIT {
   }
 
   @Test
+  void cypherChecksAreCheckedBesideTheWrites() throws IOException {
+    JsonNode report =
+        new ObjectMapper()
+            .readTree(
+                runCommand(
+                    "bench payments --cypher --rate 50 --warm-up 1s --duration 2s --variant production --scenario steady"
+                        + TINY_OPTIONS,
+                    0));
+
+    assertThat(report.get("violation_count").asInt()).isZero();
+    assertThat(report.at("/answers/correct_count").asInt()).isPositive();
+    assertThat(report.at("/setup/cypher").asBoolean()).isTrue();
+  }
+
+  @Test
   void relaxedPaymentsAreCheckedAcrossABurst() throws IOException {
     JsonNode report =
         new ObjectMapper()

@@ -18,6 +18,10 @@ import io.raftgraph.protocol.v1.NodeServiceGrpc;
 import io.raftgraph.protocol.v1.PrepareInitRequest;
 import io.raftgraph.server.config.NodeDirectories;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -64,6 +68,29 @@ class ClusterLifecycleIT {
               () ->
                   ClusterReadiness.isClusterComplete(
                       launcher.createClientBuilder(), launcher.getNode(1).grpcAddress()));
+    }
+  }
+
+  @Test
+  void boltSkipsAPortThatIsInUse() throws IOException {
+    try (ServerSocket otherProgram = new ServerSocket();
+        TestCluster cluster =
+            TestCluster.start(
+                directory,
+                options -> bindSocket(otherProgram, options.setNodeCount(2).getBasePort() + 287))) {
+      assertThat(cluster.getLauncher().getNodes())
+          .extracting(node -> node.boltAddress())
+          .containsExactly(
+              "127.0.0.1:" + (otherProgram.getLocalPort() + 1),
+              "127.0.0.1:" + (otherProgram.getLocalPort() + 2));
+    }
+  }
+
+  private static void bindSocket(ServerSocket socket, int port) {
+    try {
+      socket.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

@@ -1,0 +1,30 @@
+package io.raftgraph.bolt.codec;
+
+/** The content of a {@code FAILURE} response. Drivers choose their reaction by the status code. */
+public final class BoltFailure extends RuntimeException {
+  /** A malformed or unexpected message. The connection closes after the response. */
+  public static final String PROTOCOL_VIOLATION = "Neo.ClientError.Request.Invalid";
+
+  public static final String INVALID_ARGUMENT = "Neo.ClientError.Statement.ArgumentError";
+
+  private final String code;
+
+  public BoltFailure(String code, String message) {
+    super(message, null, false, false);
+    this.code = code;
+  }
+
+  public static BoltFailure createViolation(String message) {
+    return new BoltFailure(PROTOCOL_VIOLATION, message);
+  }
+
+  public static BoltFailure createOutOfMemory() {
+    return new BoltFailure(
+        "Neo.TransientError.General.MemoryPoolOutOfMemoryError",
+        "The Bolt connections of this node hold too many large requests or unread results; retry with backoff");
+  }
+
+  public String getCode() {
+    return code;
+  }
+}

@@ -1,0 +1,110 @@
+package io.raftgraph.bolt.connection;
+
+import io.raftgraph.cypher.error.CypherException;
+import io.raftgraph.cypher.error.ErrorKind;
+import io.raftgraph.cypher.session.CypherService;
+import io.raftgraph.cypher.session.CypherSession;
+import io.raftgraph.cypher.session.ResultConsumer;
+import io.raftgraph.cypher.session.StatementSummary;
+import io.raftgraph.cypher.session.TransactionOptions;
+import io.raftgraph.cypher.transaction.UpdateCounters;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * A service whose statements return {@code $count} numbered records. Afterwards the statement
+ * "fail" fails, and "block" waits for its cancellation.
+ */
+final class ScriptedCypher implements CypherService {
+  static final String TOKEN = "secret";
+
+  final AtomicLong producedRecordCount = new AtomicLong();
+  final AtomicInteger commitCount = new AtomicInteger();
+  final AtomicInteger openTransactionCount = new AtomicInteger();
+  final AtomicInteger blockedStatementCount = new AtomicInteger();
+
+  @Override
+  public CypherSession openSession(String token) {
+    if (!TOKEN.equals(token)) {
+      throw new CypherException(ErrorKind.UNAUTHENTICATED, "unknown token");
+    }
+    return new Session();
+  }
+
+  private final class Session implements CypherSession {
+    private final Semaphore cancellations = new Semaphore(0);
+    private boolean isOpen;
+
+    @Override
+    public String getPrincipal() {
+      return "";
+    }
+
+    @Override
+    public void begin(TransactionOptions options) {
+      isOpen = true;
+      openTransactionCount.incrementAndGet();
+    }
+
+    @Override
+    public StatementSummary run(
+        String text, Map<String, Object> parameters, ResultConsumer consumer) {
+      consumer.acceptColumns(List.of("n", "padding"));
+      for (long index = 0; index < (Long) parameters.get("count"); index++) {
+        if (!consumer.hasDemand()) {
+          try {
+            consumer.awaitDemand();
+          } catch (InterruptedException e) {
+            throw new AssertionError(e);
+          }
+        }
+        consumer.acceptRecord(List.of(index, "x".repeat(100)));
+        producedRecordCount.incrementAndGet();
+      }
+      if (text.equals("block")) {
+        blockedStatementCount.incrementAndGet();
+        cancellations.acquireUninterruptibly();
+        blockedStatementCount.decrementAndGet();
+        throw new CypherException(ErrorKind.CANCELLED, "cancelled");
+      }
+      if (text.equals("fail")) {
+        throw new CypherException(ErrorKind.ARITHMETIC_ERROR, "failed");
+      }
+      return new StatementSummary(
+          false, new UpdateCounters(0, 0, 0, 0, 0, 0), Set.of(), List.of(), "");
+    }
+
+    @Override
+    public StatementSummary run(
+        String text,
+        Map<String, Object> parameters,
+        TransactionOptions options,
+        ResultConsumer consumer) {
+      return run(text, parameters, consumer);
+    }
+
+    @Override
+    public String commit() {
+      reset();
+      return "bookmark-" + commitCount.incrementAndGet();
+    }
+
+    @Override
+    public void reset() {
+      cancellations.drainPermits();
+      if (isOpen) {
+        isOpen = false;
+        openTransactionCount.decrementAndGet();
+      }
+    }
+
+    @Override
+    public void cancel() {
+      cancellations.release();
+    }
+  }
+}
