@@ -7,7 +7,7 @@
     <version>0.3.0</version>
   </parent>
   <artifactId>raftgraph-comparisons</artifactId>
-  <description>Side-by-side benchmarks against PostgreSQL, SOFAJRaft and etcd.</description>
+  <description>Side-by-side benchmarks against PostgreSQL, Neo4j, SOFAJRaft and etcd.</description>
 
   <dependencies>
     <dependency>

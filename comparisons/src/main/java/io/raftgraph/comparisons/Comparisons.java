@@ -2,6 +2,7 @@ package io.raftgraph.comparisons;
 
 import io.raftgraph.comparisons.etcd.EtcdComparison;
 import io.raftgraph.comparisons.jraft.JRaftComparison;
+import io.raftgraph.comparisons.neo4j.Neo4jComparison;
 import io.raftgraph.comparisons.postgres.PostgresComparison;
 import io.raftgraph.engine.runtime.Setting;
 import java.time.Duration;
@@ -14,7 +15,12 @@ import picocli.CommandLine.Command;
     mixinStandardHelpOptions = true,
     showDefaultValues = true,
     scope = CommandLine.ScopeType.INHERIT,
-    subcommands = {PostgresComparison.class, JRaftComparison.class, EtcdComparison.class})
+    subcommands = {
+      PostgresComparison.class,
+      JRaftComparison.class,
+      EtcdComparison.class,
+      Neo4jComparison.class
+    })
 public final class Comparisons {
   private Comparisons() {}
 
