@@ -1,5 +1,7 @@
 package io.raftgraph.testing;
 
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
@@ -118,8 +120,16 @@ class ArchitectureTest {
         .that()
         .resideOutsideOfPackage("io.raftgraph.cypher.parser")
         .should()
+        .dependOnClassesThat(
+            resideInAnyPackage("org.neo4j..", "org.antlr..")
+                .and(resideOutsideOfPackage("org.neo4j.driver..")))
+        .check(CLASSES);
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("io.raftgraph.bench..")
+        .should()
         .dependOnClassesThat()
-        .resideInAnyPackage("org.neo4j..", "org.antlr..")
+        .resideInAPackage("org.neo4j.driver..")
         .check(CLASSES);
   }
 
