@@ -22,25 +22,24 @@ import org.neo4j.driver.Value;
 public final class CypherCheck {
   private static final String FIRST_THREE_QUERIES =
       """
-      MATCH (card:card {key: $card}), (a:account {key: $account})
-      CALL (card) {
-        MATCH (card)-[e:paid]->(m) WITH e, m ORDER BY e.timestamp_ms DESC LIMIT PAYMENT_LIMIT
+      CALL () {
+        MATCH (:card {key: $card})-[e:paid]->(m) WITH e, m ORDER BY e.timestamp_ms DESC LIMIT PAYMENT_LIMIT
         RETURN collect([m.key, e.key, e.timestamp_ms, e.amount, e.currency, e.channel]) AS payments }
-      CALL (a) {
-        MATCH (a)-[e:transfer]->() WHERE e.timestamp_ms >= $from AND e.timestamp_ms < $to AND_AMOUNT
-        WITH e ORDER BY e.timestamp_ms DESC LIMIT TOTALS_LIMIT
-        RETURN [count(e), sum(e.amount)] AS totals }
-      CALL (a) {
-        CALL (a) { MATCH (a)-[e:used]->(d) RETURN d ORDER BY e.timestamp_ms DESC LIMIT DEVICE_LIMIT }
+      CALL () {
+        MATCH (:account {key: $account})-[e:transfer]->() WHERE e.timestamp_ms >= $from AND e.timestamp_ms < $to AND_AMOUNT
+        WITH e.amount AS amount ORDER BY e.timestamp_ms DESC LIMIT TOTALS_LIMIT
+        RETURN [count(*), sum(amount)] AS totals }
+      CALL () {
+        CALL () { MATCH (:account {key: $account})-[e:used]->(d) RETURN d ORDER BY e.timestamp_ms DESC LIMIT DEVICE_LIMIT }
         CALL (d) { MATCH (d)<-[e:used]-(b) WHERE_RISK RETURN b ORDER BY e.timestamp_ms DESC LIMIT ACCOUNT_LIMIT }
-        WITH DISTINCT b WHERE b <> a
+        WITH DISTINCT b WHERE b.key <> $account
         RETURN collect(SHARING_ACCOUNT) AS sharing }
       """;
 
   private static final String TWO_HOPS =
       """
-      CALL (a) {
-        CALL (a) { MATCH (a)-[e:transfer]->(b) WHERE_AMOUNT RETURN b ORDER BY e.timestamp_ms DESC LIMIT TRANSFER_LIMIT }
+      CALL () {
+        CALL () { MATCH (:account {key: $account})-[e:transfer]->(b) WHERE_AMOUNT RETURN b ORDER BY e.timestamp_ms DESC LIMIT TRANSFER_LIMIT }
         WITH DISTINCT b
         CALL (b) { MATCH (b)-[e:transfer]->(c) WHERE_AMOUNT RETURN c ORDER BY e.timestamp_ms DESC LIMIT TRANSFER_LIMIT }
         RETURN collect(DISTINCT c.key) AS reached }
@@ -50,25 +49,25 @@ public final class CypherCheck {
   /** Each hop's rows are collected, so that a cycle of any length is found in one pass. */
   private static final String CYCLE =
       """
-      CALL (a) {
-        MATCH (a)-[e:transfer]->(b) WHERE_AMOUNT WITH e, b ORDER BY e.timestamp_ms DESC LIMIT TRANSFER_LIMIT
+      CALL () {
+        MATCH (:account {key: $account})-[e:transfer]->(b) WHERE_AMOUNT WITH e, b ORDER BY e.timestamp_ms DESC LIMIT TRANSFER_LIMIT
         RETURN collect({edges: [e], end: b, time: e.timestamp_ms}) AS first }
-      CALL (a, first) {
-        UNWIND first AS path WITH path, path.end AS b, path.time AS time WHERE b <> a
+      CALL (first) {
+        UNWIND first AS path WITH path, path.end AS b, path.time AS time WHERE b.key <> $account
         CALL (b, time) {
           MATCH (b)-[e:transfer]->(c) WHERE e.timestamp_ms > time AND_AMOUNT
           RETURN e, c ORDER BY e.timestamp_ms DESC LIMIT TRANSFER_LIMIT }
         WITH path, e, c WHERE c <> b
         RETURN collect({edges: path.edges + e, end: c, time: e.timestamp_ms}) AS second }
-      CALL (a, second) {
-        UNWIND second AS path WITH path, path.end AS c, path.time AS time WHERE c <> a
+      CALL (second) {
+        UNWIND second AS path WITH path, path.end AS c, path.time AS time WHERE c.key <> $account
         CALL (c, time) {
           MATCH (c)-[e:transfer]->(d) WHERE e.timestamp_ms > time AND_AMOUNT
           RETURN e, d ORDER BY e.timestamp_ms DESC LIMIT TRANSFER_LIMIT }
-        WITH path, e, d WHERE d = a
+        WITH path, e, d WHERE d.key = $account
         RETURN collect({edges: path.edges + e, end: d}) AS third }
       RETURN payments, totals, sharing,
-        [e IN coalesce(head([path IN first + second + third WHERE path.end = a]).edges, [])
+        [e IN coalesce(head([path IN first + second + third WHERE path.end.key = $account]).edges, [])
           | [endNode(e).key, e.key, e.timestamp_ms, e.amount, e.currency, e.channel]] AS cycle
       """;
 

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one statement has consumed. The statement's thread owns it; only {@link #cancel} may be
@@ -29,6 +30,18 @@ public final class Budget {
   private static final long TIME_SLICE_NS = 1_000_000;
   private static final int OBJECT_BYTES = 24;
 
+  /** Lists of these sizes are remembered. The upper bound limits what the cache keeps alive. */
+  private static final int MIN_CACHED_BYTES = 512;
+
+  private static final int MAX_CACHED_BYTES = 256 << 10;
+  private static final int CACHED_LIST_COUNT = 8;
+
+  private record ListSize(List<?> list, int length, long bytes) {}
+
+  /** Every row of a subquery holds the lists of the outer row, and each operator charges them. */
+  private final @Nullable ListSize[] listSizes = new ListSize[CACHED_LIST_COUNT];
+
+  private int nextListSizeIndex;
   private final Limits limits;
   private final LongSupplier clockNs;
   private final Runnable onTimeSliceEnd;
@@ -192,7 +205,22 @@ public final class Budget {
 
   /** Estimates the heap size of {@code value}. A part that occurs twice counts twice. */
   public long estimateBytes(Object value) {
-    return estimateBytes(value, 0);
+    return value instanceof List<?> list ? estimateListBytes(list) : estimateBytes(value, 0);
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private long estimateListBytes(List<?> list) {
+    for (ListSize known : listSizes) {
+      if (known != null && known.list() == list && known.length() == list.size()) {
+        return known.bytes();
+      }
+    }
+    long bytes = estimateBytes(list, 0);
+    if (bytes >= MIN_CACHED_BYTES && bytes <= MAX_CACHED_BYTES) {
+      listSizes[nextListSizeIndex] = new ListSize(list, list.size(), bytes);
+      nextListSizeIndex = (nextListSizeIndex + 1) % CACHED_LIST_COUNT;
+    }
+    return bytes;
   }
 
   private long estimateBytes(Object value, int depth) {

@@ -4,6 +4,7 @@ import static io.raftgraph.cypher.value.Null.NULL;
 
 import io.raftgraph.cypher.graph.Condition;
 import io.raftgraph.cypher.graph.DataMapping;
+import io.raftgraph.cypher.graph.PropertySelection;
 import io.raftgraph.cypher.plan.Step;
 import io.raftgraph.cypher.transaction.StorableValues;
 import io.raftgraph.cypher.value.Edge;
@@ -100,7 +101,7 @@ final class AnchorOperators {
 
   private static RowOperator createVertexCheck(int slot) {
     return chain(
-        RowOperators.createPrefetch(List.of(slot)),
+        RowOperators.createPrefetch(List.of(slot), PropertySelection.ALL),
         RowOperators.createFilter(
             List.of(
                 (slots, execution) ->

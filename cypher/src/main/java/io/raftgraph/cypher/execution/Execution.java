@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.raftgraph.cypher.budget.Budget;
 import io.raftgraph.cypher.function.Environment;
 import io.raftgraph.cypher.function.RegularExpression;
+import io.raftgraph.cypher.graph.PropertySelection;
 import io.raftgraph.cypher.graph.SchemaName;
 import io.raftgraph.cypher.semantic.Term;
 import io.raftgraph.cypher.transaction.GraphReader;
@@ -78,6 +79,10 @@ final class Execution implements Environment {
 
   /** Reads the vertices among {@code values} in batches. */
   void prefetchVertices(List<?> values) {
+    prefetchVertices(values, PropertySelection.ALL);
+  }
+
+  void prefetchVertices(List<?> values, PropertySelection properties) {
     for (int start = 0; start < values.size(); start += 4 * BatchingSink.BATCH_SIZE) {
       List<VertexId> ids = new ArrayList<>();
       for (Object value :
@@ -86,7 +91,7 @@ final class Execution implements Environment {
           ids.add(id);
         }
       }
-      reader.prefetchVertices(ids);
+      reader.prefetchVertices(ids, properties);
     }
   }
 

@@ -86,7 +86,7 @@ final class HopReader {
             edgeConditions,
             neighborConditions,
             pushedLimit,
-            access.readsProperties());
+            access.properties());
     GraphReader.EdgeVisitor checking =
         new CheckingVisitor(origins, checks, checksNeighbor, execution, visitor);
     execution

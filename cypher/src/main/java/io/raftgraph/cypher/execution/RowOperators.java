@@ -2,6 +2,7 @@ package io.raftgraph.cypher.execution;
 
 import static io.raftgraph.cypher.value.Null.NULL;
 
+import io.raftgraph.cypher.graph.PropertySelection;
 import io.raftgraph.cypher.semantic.BoundClause;
 import io.raftgraph.cypher.value.Comparisons;
 import io.raftgraph.cypher.value.Values;
@@ -106,7 +107,7 @@ final class RowOperators {
     }
   }
 
-  static RowOperator createPrefetch(List<Integer> slots) {
+  static RowOperator createPrefetch(List<Integer> slots, PropertySelection properties) {
     return createPerBatch(
         (batch, execution, downstream) -> {
           List<Object> values = new ArrayList<>();
@@ -115,7 +116,7 @@ final class RowOperators {
               values.add(row.slots()[slot]);
             }
           }
-          execution.prefetchVertices(values);
+          execution.prefetchVertices(values, properties);
           batch.forEach(downstream::accept);
         });
   }

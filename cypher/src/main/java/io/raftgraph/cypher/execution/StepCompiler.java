@@ -38,7 +38,8 @@ final class StepCompiler {
       case Step.ExpandPaths expand -> new PathOperator(expand, terms);
       case Step.FollowBoundEdges follow -> ExpandOperators.createBoundEdgeCheck(follow);
       case Step.CountEdges count -> ExpandOperators.createEdgeCount(count);
-      case Step.Prefetch prefetch -> RowOperators.createPrefetch(prefetch.slots());
+      case Step.Prefetch prefetch ->
+          RowOperators.createPrefetch(prefetch.slots(), prefetch.properties());
       case Step.Filter filter -> RowOperators.createFilter(terms.compileAll(filter.predicates()));
       case Step.Assign assign -> RowOperators.createAssign(assign.assignments(), terms);
       case Step.Unwind unwind ->

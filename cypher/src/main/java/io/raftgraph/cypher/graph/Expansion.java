@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One native step from a batch of vertices. It selects, for each source, the newest {@code limit}
- * edges that everything else accepts. Empty label sets accept any label. Without {@code
- * includeProperties}, the edges may lack their properties.
+ * edges that everything else accepts. Empty label sets accept any label. The edges may lack the
+ * properties outside {@code properties}.
  */
 public record Expansion(
     List<Source> sources,
@@ -21,7 +21,7 @@ public record Expansion(
     List<Condition> edgeConditions,
     List<Condition> neighborConditions,
     long limit,
-    boolean includeProperties) {
+    PropertySelection properties) {
   public static final long NO_LIMIT = Long.MAX_VALUE;
 
   /**
@@ -46,7 +46,7 @@ public record Expansion(
         List.of(),
         List.of(),
         NO_LIMIT,
-        false);
+        PropertySelection.NONE);
   }
 
   public Expansion withSources(List<Source> newSources, long newLimit) {
@@ -58,7 +58,7 @@ public record Expansion(
         edgeConditions,
         neighborConditions,
         newLimit,
-        includeProperties);
+        properties);
   }
 
   /**

@@ -34,7 +34,7 @@ public interface Graph {
   @Nullable List<String> findDeclaredLabels(SchemaName.Kind kind, Budget budget);
 
   /** Returns those of the vertices that exist. */
-  List<Vertex> getVertices(Collection<VertexId> ids, Budget budget);
+  List<Vertex> getVertices(Collection<VertexId> ids, PropertySelection properties, Budget budget);
 
   /** Returns those of the edges that exist. */
   List<Edge> getEdges(Collection<EdgeId> ids, Budget budget);

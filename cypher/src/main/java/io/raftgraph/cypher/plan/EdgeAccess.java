@@ -1,5 +1,6 @@
 package io.raftgraph.cypher.plan;
 
+import io.raftgraph.cypher.graph.PropertySelection;
 import io.raftgraph.cypher.semantic.Term;
 import io.raftgraph.cypher.value.Direction;
 import java.util.List;
@@ -14,7 +15,7 @@ public record EdgeAccess(
     Direction direction,
     Set<String> labels,
     Set<String> neighborLabels,
-    boolean readsProperties,
+    PropertySelection properties,
     List<Integer> edgeSlots,
     int neighborSlot,
     List<PropertyPredicate> pushable,

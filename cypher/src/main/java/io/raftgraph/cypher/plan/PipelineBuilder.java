@@ -1,6 +1,7 @@
 package io.raftgraph.cypher.plan;
 
 import io.raftgraph.cypher.ast.Operator;
+import io.raftgraph.cypher.graph.PropertySelection;
 import io.raftgraph.cypher.semantic.BoundClause;
 import io.raftgraph.cypher.semantic.Term;
 import io.raftgraph.cypher.value.StaticType;
@@ -14,7 +15,13 @@ final class PipelineBuilder {
   interface StatementContext {
     StaticType getSlotType(int slot);
 
-    boolean needsProperties(int edgeSlot);
+    PropertySelection selectProperties(int edgeSlot);
+
+    /** Returns the properties that the statement reads as {@code slot.name}. */
+    PropertySelection selectNamedProperties(int slot);
+
+    /** Returns false if the statement will probably need its vertices whole. */
+    boolean allowsPartialVertices();
 
     /** Plans a subquery, as a step that assigns its result slot. */
     Step planSubquery(Term.Subquery subquery, BitSet boundSlots);
@@ -34,6 +41,8 @@ final class PipelineBuilder {
 
   /** The vertices that were read since the last step that holds many rows. */
   private final BitSet fetchedSlots = new BitSet();
+
+  private final BitSet partlyFetchedSlots = new BitSet();
 
   PipelineBuilder(StatementContext context, BitSet boundSlots) {
     this.context = context;
@@ -94,28 +103,41 @@ final class PipelineBuilder {
 
   /** Adds the steps that read, in batches, what {@code terms} need from the graph. */
   void prepare(List<Term> terms) {
+    BitSet namedSlots = new BitSet();
     BitSet slots = new BitSet();
     for (Term term : terms) {
       planSubqueries(term, true);
-      Terms.collectPropertyReads(term, slots);
+      Terms.collectPropertyReads(term, namedSlots, slots);
+    }
+    if (!context.allowsPartialVertices()) {
+      slots.or(namedSlots);
     }
     prefetch(slots);
+    for (int slot : listUnfetched(namedSlots)) {
+      if (!partlyFetchedSlots.get(slot)) {
+        add(new Step.Prefetch(List.of(slot), context.selectNamedProperties(slot)));
+        partlyFetchedSlots.set(slot);
+      }
+    }
   }
 
   void prefetch(BitSet slots) {
-    List<Integer> missing =
-        slots.stream()
-            .filter(
-                slot ->
-                    boundSlots.get(slot)
-                        && !fetchedSlots.get(slot)
-                        && context.getSlotType(slot).mayBe(StaticType.VERTEX))
-            .boxed()
-            .toList();
+    List<Integer> missing = listUnfetched(slots);
     if (!missing.isEmpty()) {
-      add(new Step.Prefetch(missing));
+      add(new Step.Prefetch(missing, PropertySelection.ALL));
       missing.forEach(fetchedSlots::set);
     }
+  }
+
+  private List<Integer> listUnfetched(BitSet slots) {
+    return slots.stream()
+        .filter(
+            slot ->
+                boundSlots.get(slot)
+                    && !fetchedSlots.get(slot)
+                    && context.getSlotType(slot).mayBe(StaticType.VERTEX))
+        .boxed()
+        .toList();
   }
 
   /**

@@ -6,6 +6,7 @@ import io.raftgraph.cypher.error.CypherException;
 import io.raftgraph.cypher.error.ErrorKind;
 import io.raftgraph.cypher.error.Position;
 import io.raftgraph.cypher.graph.DataMapping;
+import io.raftgraph.cypher.graph.PropertySelection;
 import io.raftgraph.cypher.semantic.BoundClause;
 import io.raftgraph.cypher.semantic.BoundQuery;
 import io.raftgraph.cypher.semantic.BoundStatement;
@@ -271,8 +272,29 @@ public final class Planner implements PipelineBuilder.StatementContext {
   }
 
   @Override
-  public boolean needsProperties(int edgeSlot) {
-    return !pushdown || statement.valueSlots().contains(edgeSlot);
+  public PropertySelection selectNamedProperties(int slot) {
+    return new PropertySelection(
+        false, statement.propertyNamesBySlot().getOrDefault(slot, Set.of()));
+  }
+
+  @Override
+  public boolean allowsPartialVertices() {
+    return pushdown
+        && !statement.query().writes()
+        && statement.query().getColumnSlots().stream()
+            .map(this::getSlotType)
+            .noneMatch(type -> type.isAlways(StaticType.VERTEX) || type.isAlways(StaticType.PATH));
+  }
+
+  @Override
+  public PropertySelection selectProperties(int edgeSlot) {
+    Set<String> names = statement.propertyNamesBySlot().getOrDefault(edgeSlot, Set.of());
+    // An update keeps the other properties of the edge that it has read.
+    return !pushdown
+            || statement.valueSlots().contains(edgeSlot)
+            || (!names.isEmpty() && statement.query().writes())
+        ? PropertySelection.ALL
+        : new PropertySelection(false, names);
   }
 
   @Override

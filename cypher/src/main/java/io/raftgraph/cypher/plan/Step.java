@@ -3,6 +3,7 @@ package io.raftgraph.cypher.plan;
 import io.raftgraph.cypher.ast.HopRange;
 import io.raftgraph.cypher.ast.PathPattern;
 import io.raftgraph.cypher.graph.Condition;
+import io.raftgraph.cypher.graph.PropertySelection;
 import io.raftgraph.cypher.semantic.BoundClause;
 import io.raftgraph.cypher.semantic.Term;
 import io.raftgraph.cypher.semantic.Update;
@@ -61,7 +62,7 @@ public sealed interface Step {
   /**
    * Reads the vertices in {@code slots} in batches, because a later step needs their properties.
    */
-  record Prefetch(List<Integer> slots) implements Step {}
+  record Prefetch(List<Integer> slots, PropertySelection properties) implements Step {}
 
   record Filter(List<Term> predicates) implements Step {}
 

@@ -36,6 +36,11 @@ public final class Terms {
 
   /** Adds the slots whose stored properties {@code term} reads to {@code slots}. */
   public static void collectPropertyReads(Term term, BitSet slots) {
+    collectPropertyReads(term, slots, slots);
+  }
+
+  /** Separates the slots that are read as {@code slot.name} from those that need all properties. */
+  static void collectPropertyReads(Term term, BitSet namedSlots, BitSet wholeSlots) {
     Term subject =
         switch (term) {
           case Term.Property property when !property.name().equals(DataMapping.KEY) ->
@@ -47,10 +52,10 @@ public final class Terms {
           default -> null;
         };
     if (subject instanceof Term.Slot slot) {
-      slots.set(slot.index());
+      (term instanceof Term.Property ? namedSlots : wholeSlots).set(slot.index());
     }
     for (Term child : term.getChildren()) {
-      collectPropertyReads(child, slots);
+      collectPropertyReads(child, namedSlots, wholeSlots);
     }
   }
 

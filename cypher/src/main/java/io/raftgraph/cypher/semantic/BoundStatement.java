@@ -8,13 +8,15 @@ import java.util.Set;
 
 /**
  * A checked statement. A row has {@code slotTypes.size()} slots. Only the edges in {@code
- * valueSlots} need their stored properties.
+ * valueSlots} need all their stored properties; the others need those in {@code
+ * propertyNamesBySlot}.
  */
 public record BoundStatement(
     BoundQuery query,
     List<StaticType> slotTypes,
     Map<Integer, String> slotNames,
     Set<Integer> valueSlots,
+    Map<Integer, Set<String>> propertyNamesBySlot,
     Set<String> parameterNames,
     Set<SchemaName> schemaNames,
     boolean explain) {}

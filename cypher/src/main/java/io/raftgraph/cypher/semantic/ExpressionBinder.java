@@ -120,9 +120,8 @@ final class ExpressionBinder {
       throw new CypherException(
           kind, "Type mismatch: a " + subject.type() + " has no properties", property.position());
     }
-    if (subject.term() instanceof Term.Slot slot
-        && Set.of(DataMapping.KEY, DataMapping.TIMESTAMP).contains(property.name())) {
-      symbols.discountReference(slot.index());
+    if (subject.term() instanceof Term.Slot slot) {
+      symbols.narrowReference(slot.index(), property.name());
     }
     symbols.referenceProperty(subject.type(), property.name());
     return new TypedTerm(new Term.Property(subject.term(), property.name()), StaticType.ANY);

@@ -29,6 +29,7 @@ final class Symbols {
   /** Counts the references to each slot that may need the stored properties of its edges. */
   private final Map<Integer, Integer> valueReferenceCounts = new HashMap<>();
 
+  private final Map<Integer, Set<String>> propertyNamesBySlot = new HashMap<>();
   private int declarationCount;
   private final List<StaticType> slotTypes = new ArrayList<>();
   private final Set<String> parameterNames = new TreeSet<>();
@@ -72,8 +73,11 @@ final class Symbols {
     return new TypedTerm(new Term.Slot(slot), getType(slot));
   }
 
-  /** Records that the last reference to {@code slot} reads only a key or a timestamp. */
-  void discountReference(int slot) {
+  /** Records that the last reference to {@code slot} reads only the property {@code name}. */
+  void narrowReference(int slot, String name) {
+    if (!name.equals(DataMapping.KEY) && !name.equals(DataMapping.TIMESTAMP)) {
+      propertyNamesBySlot.computeIfAbsent(slot, _ -> new TreeSet<>()).add(name);
+    }
     valueReferenceCounts.computeIfPresent(slot, (_, count) -> count == 1 ? null : count - 1);
   }
 
@@ -124,6 +128,7 @@ final class Symbols {
         List.copyOf(slotTypes),
         Map.copyOf(slotNames),
         Set.copyOf(valueReferenceCounts.keySet()),
+        Map.copyOf(propertyNamesBySlot),
         Collections.unmodifiableSet(parameterNames),
         Collections.unmodifiableSet(schemaNames),
         explain);

@@ -10,6 +10,7 @@ import io.raftgraph.cypher.graph.DataMapping;
 import io.raftgraph.cypher.graph.Expansion;
 import io.raftgraph.cypher.graph.Graph;
 import io.raftgraph.cypher.graph.Page;
+import io.raftgraph.cypher.graph.PropertySelection;
 import io.raftgraph.cypher.graph.SchemaName;
 import io.raftgraph.cypher.graph.Vertex;
 import io.raftgraph.cypher.value.Direction;
@@ -109,11 +110,12 @@ public final class GraphReader {
   }
 
   /** Reads {@code ids} in one batch, for later calls that need their properties. */
-  public void prefetchVertices(Collection<VertexId> ids) {
+  public void prefetchVertices(Collection<VertexId> ids, PropertySelection properties) {
     cache.load(
         buffer.vertices.isEmpty()
             ? ids
-            : ids.stream().filter(id -> !buffer.vertices.containsKey(id)).toList());
+            : ids.stream().filter(id -> !buffer.vertices.containsKey(id)).toList(),
+        properties);
   }
 
   public boolean containsVertex(VertexId id) {
@@ -171,9 +173,12 @@ public final class GraphReader {
     }
     VertexId id = (VertexId) element;
     requireNotDeleted(id);
-    return name.equals(DataMapping.KEY)
-        ? DataMapping.toKeyValue(id.key())
-        : getStoredProperties(id).getOrDefault(name, NULL);
+    if (name.equals(DataMapping.KEY)) {
+      return DataMapping.toKeyValue(id.key());
+    }
+    Vertex vertex =
+        buffer.vertices.containsKey(id) ? findVertex(id) : cache.findVertexWith(id, name);
+    return vertex == null ? NULL : vertex.properties().getOrDefault(name, NULL);
   }
 
   /** Returns the properties of a vertex or an edge, sorted by name. */

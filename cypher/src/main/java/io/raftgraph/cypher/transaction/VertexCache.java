@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.raftgraph.cypher.budget.Budget;
 import io.raftgraph.cypher.graph.Graph;
+import io.raftgraph.cypher.graph.PropertySelection;
 import io.raftgraph.cypher.graph.Vertex;
 import io.raftgraph.cypher.value.VertexId;
 import java.util.Collection;
@@ -20,8 +21,11 @@ import org.jspecify.annotations.Nullable;
 final class VertexCache {
   private static final int ENTRY_BYTES = 96;
 
-  /** {@code vertex} is null if it does not exist. */
-  private record Entry(@Nullable Vertex vertex, long bytes) {}
+  /**
+   * {@code vertex} is null if it does not exist, and may lack the properties outside {@code
+   * selection}.
+   */
+  private record Entry(@Nullable Vertex vertex, PropertySelection selection, long bytes) {}
 
   private final Graph graph;
   private final Budget budget;
@@ -36,31 +40,46 @@ final class VertexCache {
   }
 
   @Nullable Vertex findVertex(VertexId id) {
-    if (!entries.containsKey(id)) {
-      load(List.of(id));
+    if (!covers(id, PropertySelection.ALL)) {
+      load(List.of(id), PropertySelection.ALL);
     }
     return requireNonNull(entries.get(id)).vertex();
   }
 
-  /** Reads those of {@code ids} that are not cached, in one batch. */
-  void load(Collection<VertexId> ids) {
+  /** Like {@link #findVertex}, but the result may lack its version and all other properties. */
+  @Nullable Vertex findVertexWith(VertexId id, String propertyName) {
+    Entry entry = entries.get(id);
+    return entry != null && entry.selection().contains(propertyName)
+        ? entry.vertex()
+        : findVertex(id);
+  }
+
+  /** Reads those of {@code ids} that are not cached with {@code required}, in one batch. */
+  void load(Collection<VertexId> ids, PropertySelection required) {
     Set<VertexId> missing = new LinkedHashSet<>();
+    PropertySelection selection = required;
     for (VertexId id : ids) {
-      if (entries.get(id) == null) {
+      if (!covers(id, required)) {
         missing.add(id);
+        // The new entry must serve the readers of the one that it replaces.
+        selection = entries.containsKey(id) ? PropertySelection.ALL : selection;
       }
     }
     if (missing.isEmpty()) {
       return;
     }
     budget.checkDeadline();
-    for (Vertex vertex : graph.getVertices(List.copyOf(missing), budget)) {
+    for (Vertex vertex : graph.getVertices(List.copyOf(missing), selection, budget)) {
       missing.remove(vertex.id());
-      add(vertex.id(), vertex);
+      add(vertex.id(), vertex, selection);
     }
     for (VertexId id : missing) {
       add(id, null);
     }
+  }
+
+  void add(VertexId id, @Nullable Vertex vertex) {
+    add(id, vertex, PropertySelection.ALL);
   }
 
   void clear() {
@@ -69,9 +88,19 @@ final class VertexCache {
     sizeBytes = 0;
   }
 
-  void add(VertexId id, @Nullable Vertex vertex) {
-    if (entries.containsKey(id)) {
+  private boolean covers(VertexId id, PropertySelection required) {
+    Entry entry = entries.get(id);
+    return entry != null && entry.selection().containsAll(required);
+  }
+
+  private void add(VertexId id, @Nullable Vertex vertex, PropertySelection selection) {
+    if (covers(id, selection)) {
       return;
+    }
+    Entry replaced = entries.remove(id);
+    if (replaced != null) {
+      sizeBytes -= replaced.bytes();
+      budget.release(replaced.bytes());
     }
     long bytes =
         ENTRY_BYTES
@@ -83,6 +112,6 @@ final class VertexCache {
       budget.release(evictedBytes);
     }
     sizeBytes += budget.retain(bytes);
-    entries.put(id, new Entry(vertex, bytes));
+    entries.put(id, new Entry(vertex, selection, bytes));
   }
 }

@@ -2,6 +2,7 @@ package io.raftgraph.engine.activity;
 
 import io.raftgraph.engine.runtime.RequestContext;
 import io.raftgraph.engine.runtime.RequestStage;
+import io.raftgraph.engine.runtime.SharedRound;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.compact.CompactMessage;
 import io.raftgraph.protocol.v1.ErrorCode;
@@ -53,6 +54,11 @@ final class TrackedRead implements RequestContext {
       isRunning = false;
       owner.removeRead(this, errorCode, responseBytes);
     }
+  }
+
+  @Override
+  public @Nullable SharedRound getSharedRound() {
+    return client.getSharedRound();
   }
 
   @Override

@@ -43,6 +43,10 @@ public final class IndexRead implements IndexCoverage {
     this.startNs = startNs;
   }
 
+  public long getRequiredRound() {
+    return requiredRound;
+  }
+
   public TraversalIndex getIndex() {
     return live.getIndex();
   }

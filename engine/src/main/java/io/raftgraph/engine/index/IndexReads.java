@@ -60,6 +60,17 @@ public final class IndexReads {
     return new IndexRead(current.live(), current.waiters(), null, round, round, 0);
   }
 
+  /** Like {@link #beginLeaderRead}, for a request whose earlier read has required {@code round}. */
+  public @Nullable IndexRead continueLeaderRead(long round) {
+    Binding current = findReadyBinding();
+    if (current == null) {
+      return null;
+    }
+    // The index may have been replaced since.
+    current.live().requestRound(round);
+    return new IndexRead(current.live(), current.waiters(), null, round, round, 0);
+  }
+
   /**
    * Like {@link #beginLeaderRead}. Also returns null if {@code bookmark} names another epoch.
    *

@@ -7,6 +7,7 @@ import io.raftgraph.protocol.compact.CompactMessage;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One client request in progress. It is completed exactly once, on the loop that handles it. */
 public interface RequestContext {
@@ -29,6 +30,11 @@ public interface RequestContext {
   /** Returns whether reads prefer the replicas of this node's rack to the leaders. */
   default boolean isRackLocal() {
     return false;
+  }
+
+  /** Returns null if a leader read needs a quorum round of its own. */
+  default @Nullable SharedRound getSharedRound() {
+    return null;
   }
 
   /** For metrics: the request is in {@code stage} from now on. */

@@ -70,6 +70,7 @@ record LoopApi(
     StatementRun current = run.get();
     return new RequestBatch(
             loop, engine.getRequestScheduler(loop), principal.getName(), requests, maxResponseBytes)
+        .setSharedRound(current.getSharedRound())
         .submit(current.getPriority(), current.getRank());
   }
 

@@ -146,6 +146,9 @@ final class NodeSession implements CypherSession {
       throw CypherException.createUnsupported(
           "CALL IN TRANSACTIONS in an explicit transaction", null);
     }
+    if (!statement.isWriting()) {
+      run.enableSharedRound();
+    }
     if (statement.isUnanchored()) {
       run.markUnanchored();
     }

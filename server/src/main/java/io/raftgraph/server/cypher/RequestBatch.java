@@ -6,6 +6,7 @@ import io.raftgraph.engine.admission.RequestScheduler;
 import io.raftgraph.engine.admission.ScheduledRequest;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.RequestContext;
+import io.raftgraph.engine.runtime.SharedRound;
 import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
@@ -15,6 +16,7 @@ import io.raftgraph.server.cypher.store.NativeApi.Reply;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,6 +37,7 @@ final class RequestBatch extends ScheduledRequest {
   private final long maxResponseBytes;
   private final Reply[] replies;
   private final CompletableFuture<List<Reply>> result = new CompletableFuture<>();
+  private @Nullable SharedRound sharedRound;
   private int pendingCount;
   private long responseBytes;
 
@@ -55,6 +58,11 @@ final class RequestBatch extends ScheduledRequest {
     replies = new Reply[pendingCount];
     encodedRequests = new byte[pendingCount][];
     Arrays.setAll(encodedRequests, index -> requests.get(index).toByteArray());
+  }
+
+  RequestBatch setSharedRound(@Nullable SharedRound round) {
+    sharedRound = round;
+    return this;
   }
 
   /** Cancelling the returned future cancels the reads. */
@@ -118,6 +126,11 @@ final class RequestBatch extends ScheduledRequest {
     @Override
     public String getPrincipal() {
       return principal;
+    }
+
+    @Override
+    public @Nullable SharedRound getSharedRound() {
+      return sharedRound;
     }
 
     @Override

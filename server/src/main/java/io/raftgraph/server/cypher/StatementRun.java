@@ -9,6 +9,7 @@ import io.raftgraph.engine.Engine;
 import io.raftgraph.engine.activity.TrackedStatement;
 import io.raftgraph.engine.admission.RequestPriority;
 import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.SharedRound;
 import io.raftgraph.protocol.RequestRanks;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.server.loop.ThreadScheduling;
@@ -48,6 +49,7 @@ final class StatementRun {
   private @Nullable Thread thread = Thread.currentThread();
 
   private @Nullable TrackedStatement listing;
+  private @Nullable SharedRound sharedRound;
   private boolean isUnanchored;
   private long peakBytes;
 
@@ -85,6 +87,18 @@ final class StatementRun {
   /** Makes the statement long from its start. */
   void markUnanchored() {
     isUnanchored = true;
+  }
+
+  /**
+   * Lets the statement's index reads share one quorum round. Only for a statement that does not
+   * write: one that does may rely on reading edges after the version that it expects.
+   */
+  void enableSharedRound() {
+    sharedRound = new SharedRound();
+  }
+
+  @Nullable SharedRound getSharedRound() {
+    return sharedRound;
   }
 
   RequestPriority getPriority() {

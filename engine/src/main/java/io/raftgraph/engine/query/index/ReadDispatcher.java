@@ -1,6 +1,7 @@
 package io.raftgraph.engine.query.index;
 
 import com.google.protobuf.Message;
+import io.raftgraph.engine.index.IndexRead;
 import io.raftgraph.engine.index.IndexReads;
 import io.raftgraph.engine.query.execution.QueryResources;
 import io.raftgraph.engine.query.index.operator.FallbackReason;
@@ -9,6 +10,7 @@ import io.raftgraph.engine.runtime.Endpoints;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.IndexNodes;
 import io.raftgraph.engine.runtime.RequestStage;
+import io.raftgraph.engine.runtime.SharedRound;
 import io.raftgraph.graph.schema.CompiledSchema;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.index.TraversalIndex;
@@ -85,6 +87,11 @@ public final class ReadDispatcher {
       runner.startReads(indexReads.beginFollowerRead(options.maxLagMs(), bookmark), List.of(read));
       return;
     }
+    SharedRound shared = read.context().getSharedRound();
+    if (shared != null && shared.getRound() != 0) {
+      runner.startReads(indexReads.continueLeaderRead(shared.getRound()), List.of(read));
+      return;
+    }
     if (leaderReads.isEmpty()) {
       loop.runAtCycleEnd(roundTask);
     }
@@ -94,6 +101,13 @@ public final class ReadDispatcher {
   private void beginRound() {
     List<PlannedRead> reads = leaderReads;
     leaderReads = new ArrayList<>(reads.size());
-    runner.startReads(indexReads.beginLeaderRead(), reads);
+    IndexRead coverage = indexReads.beginLeaderRead();
+    for (PlannedRead read : reads) {
+      SharedRound shared = read.context().getSharedRound();
+      if (shared != null && coverage != null) {
+        shared.setRound(coverage.getRequiredRound());
+      }
+    }
+    runner.startReads(coverage, reads);
   }
 }

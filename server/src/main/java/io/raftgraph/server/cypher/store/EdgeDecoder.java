@@ -2,8 +2,10 @@ package io.raftgraph.server.cypher.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
 import io.raftgraph.cypher.budget.Budget;
+import io.raftgraph.cypher.graph.PropertySelection;
 import io.raftgraph.cypher.value.Edge;
 import io.raftgraph.cypher.value.EdgeId;
 import io.raftgraph.cypher.value.VertexId;
@@ -71,20 +73,26 @@ final class EdgeDecoder {
   }
 
   private final WireReader input;
-  private final boolean includesProperties;
+  private final PropertySelection selection;
   private final RepeatedVertex source = new RepeatedVertex();
   private final RepeatedVertex target = new RepeatedVertex();
   private final RepeatedText label = new RepeatedText();
+
+  /** By position in the edge. */
+  private final RepeatedText[] propertyNames = {
+    new RepeatedText(), new RepeatedText(), new RepeatedText(), new RepeatedText()
+  };
+
   private long propertyCount;
 
-  private EdgeDecoder(byte[] response, boolean includesProperties) {
+  private EdgeDecoder(byte[] response, PropertySelection selection) {
     this.input = new WireReader(response);
-    this.includesProperties = includesProperties;
+    this.selection = selection;
   }
 
   /** Decodes {@code response}, and charges its examined edges to {@code budget}. */
-  static Edges decodeResponse(byte[] response, boolean includesProperties, Budget budget) {
-    EdgeDecoder decoder = new EdgeDecoder(response, includesProperties);
+  static Edges decodeResponse(byte[] response, PropertySelection selection, Budget budget) {
+    EdgeDecoder decoder = new EdgeDecoder(response, selection);
     WireReader input = decoder.input;
     List<Edge> edges = new ArrayList<>();
     long examinedCount = 0;
@@ -126,11 +134,9 @@ final class EdgeDecoder {
             timestampMs = input.readVarint();
         case io.raftgraph.protocol.v1.Edge.VERSION_FIELD_NUMBER -> version = input.readVarint();
         case io.raftgraph.protocol.v1.Edge.PROPERTIES_FIELD_NUMBER -> {
-          if (includesProperties) {
-            Property property = input.readMessage(Property.parser());
+          if (!selection.isEmpty()) {
             properties = properties.isEmpty() ? new HashMap<>() : properties;
-            properties.put(property.getName(), Messages.fromProperty(property));
-            propertyCount += 1 + property.getListValue().getValuesCount() / 3;
+            readProperty(properties);
           } else {
             input.skipField(tag);
           }
@@ -140,5 +146,31 @@ final class EdgeDecoder {
     }
     return new Edge(
         new EdgeId(source.id, edgeLabel, target.id, key), timestampMs, properties, version);
+  }
+
+  /** A stored property has its name first. Integers and strings bypass the generated parser. */
+  private void readProperty(Map<String, Object> properties) {
+    int start = input.position();
+    int end = input.readVarint32() + input.position();
+    input.readByte();
+    String name = propertyNames[properties.size() % propertyNames.length].read();
+    int kind = WireFormat.getTagFieldNumber(input.readVarint32());
+    if (!selection.contains(name)) {
+      input.skip(end - input.position());
+      return;
+    }
+    propertyCount++;
+    switch (kind) {
+      case Property.INTEGER_VALUE_FIELD_NUMBER ->
+          properties.put(name, CodedInputStream.decodeZigZag64(input.readVarint()));
+      case Property.STRING_VALUE_FIELD_NUMBER -> properties.put(name, input.readString());
+      default -> {
+        Property property =
+            new WireReader(input.array(), start, end - start).readMessage(Property.parser());
+        properties.put(name, Messages.fromProperty(property));
+        propertyCount += property.getListValue().getValuesCount() / 3;
+        input.skip(end - input.position());
+      }
+    }
   }
 }

@@ -197,6 +197,6 @@ final class ExpansionCursor {
   }
 
   private EdgeDecoder.Edges decodeEdges(byte[] response) {
-    return EdgeDecoder.decodeResponse(response, expansion.includeProperties(), budget);
+    return EdgeDecoder.decodeResponse(response, expansion.properties(), budget);
   }
 }

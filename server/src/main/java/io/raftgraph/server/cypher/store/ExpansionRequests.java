@@ -80,12 +80,14 @@ final class ExpansionRequests {
     TraverseRequest.Builder request =
         client.createTraversal().setResult(TraverseRequest.Result.EDGES);
     vertices.forEach(vertex -> request.addStart(Messages.toMessage(vertex)));
-    if (!expansion.includeProperties()) {
+    if (expansion.properties().isEmpty()) {
       request.addAllResponseFields(IDENTITY_FIELDS);
       // No names would select all properties, and a strict schema refuses an undeclared name.
       if (!client.isSchemaStrict()) {
         request.addEdgeProperties(DataMapping.KEY);
       }
+    } else {
+      request.addAllEdgeProperties(client.selectNames(expansion.properties()));
     }
     return request;
   }

@@ -6,6 +6,7 @@ import io.raftgraph.cypher.graph.Expansion;
 import io.raftgraph.cypher.graph.Graph;
 import io.raftgraph.cypher.graph.Mutation;
 import io.raftgraph.cypher.graph.Page;
+import io.raftgraph.cypher.graph.PropertySelection;
 import io.raftgraph.cypher.graph.SchemaName;
 import io.raftgraph.cypher.graph.Vertex;
 import io.raftgraph.cypher.session.TransactionOptions;
@@ -62,10 +63,13 @@ public final class NativeGraph implements Graph {
   }
 
   @Override
-  public List<Vertex> getVertices(Collection<VertexId> ids, Budget budget) {
+  public List<Vertex> getVertices(
+      Collection<VertexId> ids, PropertySelection properties, Budget budget) {
+    // The traversal index can answer a request that names its properties.
+    Set<String> names = client.selectNames(properties);
     return getExisting(
         ids.stream().filter(Messages::isStorable).toList(),
-        id -> client.createGet().setVertex(Messages.toMessage(id)),
+        id -> client.createGet().setVertex(Messages.toMessage(id)).addAllProperties(names),
         (id, found) ->
             new Vertex(id, Messages.fromProperties(found.getPropertiesList()), found.getVersion()),
         budget);

@@ -2,6 +2,7 @@ package io.raftgraph.server.cypher.store;
 
 import com.google.protobuf.MessageLite;
 import io.raftgraph.cypher.budget.Budget;
+import io.raftgraph.cypher.graph.PropertySelection;
 import io.raftgraph.cypher.session.TransactionOptions;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.Consistency;
@@ -10,6 +11,7 @@ import io.raftgraph.protocol.v1.ScanVerticesRequest;
 import io.raftgraph.protocol.v1.TraverseRequest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Creates and sends the read requests of one transaction, with its consistency. */
@@ -19,6 +21,8 @@ final class ReadClient {
 
   /** What a request adds to {@link Budget#getStepCount}. */
   private static final int STEPS_PER_REQUEST = 200;
+
+  private static final int MAX_NAMED_PROPERTIES = 16;
 
   private final NativeApi api;
   private final Consistency consistency;
@@ -49,6 +53,19 @@ final class ReadClient {
     var request =
         ScanVerticesRequest.newBuilder().setConsistency(consistency).setBookmark(getBookmark());
     return maxLagMs == null ? request : request.setMaxLagMs(maxLagMs);
+  }
+
+  /**
+   * Returns the property names for a request; none selects all. A request with an invalid or
+   * undeclared name would be refused, while Cypher reads that property as null.
+   */
+  Set<String> selectNames(PropertySelection properties) {
+    Set<String> names = properties.names();
+    return !isSchemaStrict()
+            && names.size() <= MAX_NAMED_PROPERTIES
+            && names.stream().allMatch(Messages::isStorableLabel)
+        ? names
+        : Set.of();
   }
 
   boolean isSchemaStrict() {

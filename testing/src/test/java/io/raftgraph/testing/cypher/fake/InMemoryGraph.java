@@ -10,6 +10,7 @@ import io.raftgraph.cypher.graph.Expansion;
 import io.raftgraph.cypher.graph.Graph;
 import io.raftgraph.cypher.graph.Mutation;
 import io.raftgraph.cypher.graph.Page;
+import io.raftgraph.cypher.graph.PropertySelection;
 import io.raftgraph.cypher.graph.SchemaName;
 import io.raftgraph.cypher.graph.Vertex;
 import io.raftgraph.cypher.value.Direction;
@@ -28,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -81,9 +83,26 @@ public final class InMemoryGraph implements Graph, TestStore {
   }
 
   @Override
-  public List<Vertex> getVertices(Collection<VertexId> ids, Budget budget) {
+  public List<Vertex> getVertices(
+      Collection<VertexId> ids, PropertySelection selection, Budget budget) {
     calls.add("getVertices");
-    return ids.stream().map(vertices::get).filter(Objects::nonNull).toList();
+    return ids.stream()
+        .map(vertices::get)
+        .filter(Objects::nonNull)
+        .map(
+            vertex ->
+                new Vertex(
+                    vertex.id(),
+                    selectProperties(vertex.properties(), selection),
+                    vertex.version()))
+        .toList();
+  }
+
+  private static Map<String, Object> selectProperties(
+      Map<String, Object> properties, PropertySelection selection) {
+    return properties.entrySet().stream()
+        .filter(entry -> selection.contains(entry.getKey()))
+        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
   }
 
   @Override
@@ -133,9 +152,11 @@ public final class InMemoryGraph implements Graph, TestStore {
           matches.add(
               new Expansion.Match(
                   cursor[0],
-                  expansion.includeProperties()
-                      ? edge
-                      : new Edge(edge.id(), edge.timestampMs(), Map.of(), edge.version())));
+                  new Edge(
+                      edge.id(),
+                      edge.timestampMs(),
+                      selectProperties(edge.properties(), expansion.properties()),
+                      edge.version())));
         }
       }
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raftgraph.cypher.budget.Budget;
 import io.raftgraph.cypher.execution.CompiledStatement;
+import io.raftgraph.cypher.graph.PropertySelection;
 import io.raftgraph.cypher.plan.Notification;
 import io.raftgraph.testing.cypher.fake.TestDatabase;
 import java.util.List;
@@ -82,11 +83,17 @@ class PlanTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"e.key + e.timestamp_ms, false", "e.timestamp_ms + e.amount, true", "*, true"})
-  void edgePropertiesAreReadOnlyIfNeeded(String projection, boolean expected) {
+  @CsvSource({
+    "e.key + e.timestamp_ms, false, false",
+    "e.timestamp_ms + e.amount, true, false",
+    "*, true, true"
+  })
+  void edgePropertiesAreReadOnlyIfNeeded(String projection, boolean readsAmount, boolean readsAll) {
     database.run("MATCH (:account {key: 'a1'})-[e]->() RETURN " + projection);
 
-    assertThat(database.getGraph().getLastExpansion().includeProperties()).isEqualTo(expected);
+    PropertySelection selection = database.getGraph().getLastExpansion().properties();
+    assertThat(selection.contains("amount")).isEqualTo(readsAmount);
+    assertThat(selection.isAll()).isEqualTo(readsAll);
   }
 
   @Test
