@@ -22,6 +22,7 @@
     <module>index</module>
     <module>cypher</module>
     <module>bolt</module>
+    <module>console</module>
     <module>engine</module>
     <module>server</module>
     <module>bulk</module>

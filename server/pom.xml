@@ -23,6 +23,12 @@
       <artifactId>raftgraph-cypher</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.raftgraph</groupId>
+      <artifactId>raftgraph-console</artifactId>
+      <version>${project.version}</version>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
       <groupId>io.grpc</groupId>
       <artifactId>grpc-netty</artifactId>
     </dependency>

@@ -7,10 +7,12 @@ import io.raftgraph.client.RaftGraphClient;
 import io.raftgraph.client.Topology;
 import io.raftgraph.client.stream.ChangeConsumer;
 import io.raftgraph.protocol.v1.GraphPath;
+import io.raftgraph.protocol.v1.NodeInfo;
 import io.raftgraph.protocol.v1.VertexId;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -20,6 +22,7 @@ public final class FraudDemo {
   private static final List<String> RING = List.of("mule-1", "mule-2", "mule-3", "mule-1");
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
   private static final int PHASE_COUNT = 4;
+  private static final int VICTIM_COUNT = 6;
 
   private final ClusterControl cluster;
   private final RaftGraphClient client;
@@ -37,9 +40,12 @@ public final class FraudDemo {
     detector = new RingDetector(client, audit);
   }
 
-  /** Sends payments for about {@code duration}, and returns whether the checks passed. */
+  /**
+   * Sends payments for about {@code duration}, and returns whether the checks passed. With {@code
+   * staysUp}, a demo that has passed instead goes on until the process ends.
+   */
   public static boolean runDemo(
-      ClusterControl.Launcher launcher, Duration duration, Consumer<String> output)
+      ClusterControl.Launcher launcher, Duration duration, boolean staysUp, Consumer<String> output)
       throws IOException, InterruptedException {
     output.accept(
         "Starting %d node processes with %d shards of 3 replicas"
@@ -48,7 +54,29 @@ public final class FraudDemo {
         RaftGraphClient client =
             RaftGraphClient.newBuilder(cluster.getGrpcAddresses()).setTimeout(TIMEOUT).connect()) {
       output.accept("Bolt drivers can connect to " + cluster.getBoltEndpoint().uri());
-      return new FraudDemo(cluster, client, duration, output).runScenario();
+      FraudDemo demo = new FraudDemo(cluster, client, duration, output);
+      boolean hasPassed = demo.runScenario();
+      if (hasPassed && staysUp) {
+        demo.sendPaymentsUntilExit();
+      }
+      return hasPassed;
+    }
+  }
+
+  private void sendPaymentsUntilExit() throws InterruptedException {
+    NodeInfo node = client.getTopology().getNodes().getFirst();
+    output.accept(
+        """
+
+        The cluster stays up with one payment a second. Ctrl-C stops it and deletes its data.
+          Console: http://%s/
+          Command line: --address %s
+        To see the ring, run this in the console, and click a vertex:
+          MATCH ring = (a:account {key: '%s'})-[:transfer*2..4]->(a) RETURN ring"""
+            .formatted(node.getHttpAddress(), node.getGrpcAddress(), RING.getFirst()));
+    while (true) {
+      client.writeAsync(TransferTraffic.createOrdinaryTransfer(UUID.randomUUID().toString()));
+      Thread.sleep(1000);
     }
   }
 
@@ -92,6 +120,11 @@ public final class FraudDemo {
 
   private boolean plantRing(TransferTraffic traffic) {
     output.accept("Planting a fraud ring that starts in that shard");
+    // The victims, whose money enters the ring.
+    for (int victim = 0; victim < VICTIM_COUNT; victim++) {
+      traffic.sendTransfer(
+          "victim-" + victim, RING.get(victim % 2), 1650, System.currentTimeMillis());
+    }
     long startMs = System.currentTimeMillis();
     for (int hop = 0; hop < RING.size() - 1; hop++) {
       traffic.sendTransfer(RING.get(hop), RING.get(hop + 1), 9900, startMs + hop).join();

@@ -13,6 +13,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
 /** Sends ordinary transfers in the background until it is closed. They form no cycle. */
@@ -30,24 +31,28 @@ final class TransferTraffic implements AutoCloseable {
     this.client = client;
     this.audit = audit;
     timer.scheduleAtFixedRate(
-        this::sendOrdinaryTransfer, 0, 1000 / TRANSFERS_PER_SECOND, TimeUnit.MILLISECONDS);
+        () -> sendMutation(TransferTraffic::createOrdinaryTransfer),
+        0,
+        1000 / TRANSFERS_PER_SECOND,
+        TimeUnit.MILLISECONDS);
+  }
+
+  /** Returns a random transfer from a customer to one with a higher number. */
+  static Mutation createOrdinaryTransfer(String key) {
+    RandomGenerator random = ThreadLocalRandom.current();
+    int source = random.nextInt(ACCOUNT_COUNT - 1);
+    int target = random.nextInt(source + 1, ACCOUNT_COUNT);
+    return createTransfer(
+        "customer-" + source,
+        "customer-" + target,
+        key,
+        random.nextInt(1, 1000),
+        System.currentTimeMillis());
   }
 
   CompletableFuture<Void> sendTransfer(
       String source, String target, long amount, long timestampMs) {
-    String key = "transfer-" + transferCount.incrementAndGet();
-    Mutation mutation =
-        Mutations.putEdge(
-            Elements.createVertexId("account", source),
-            "transfer",
-            Elements.createVertexId("account", target),
-            key,
-            timestampMs,
-            Map.of("amount", amount));
-    CompletableFuture<Void> write =
-        client.writeAsync(mutation).thenRun(() -> audit.recordAcknowledgement(key));
-    writes.add(write);
-    return write;
+    return sendMutation(key -> createTransfer(source, target, key, amount, timestampMs));
   }
 
   /** Stops sending, waits for the outstanding writes, and returns how many writes failed. */
@@ -63,14 +68,24 @@ final class TransferTraffic implements AutoCloseable {
     timer.close();
   }
 
-  private void sendOrdinaryTransfer() {
-    RandomGenerator random = ThreadLocalRandom.current();
-    int source = random.nextInt(ACCOUNT_COUNT - 1);
-    int target = random.nextInt(source + 1, ACCOUNT_COUNT);
-    sendTransfer(
-        "customer-" + source,
-        "customer-" + target,
-        random.nextInt(1, 1000),
-        System.currentTimeMillis());
+  private CompletableFuture<Void> sendMutation(Function<String, Mutation> createMutation) {
+    String key = "transfer-" + transferCount.incrementAndGet();
+    CompletableFuture<Void> write =
+        client
+            .writeAsync(createMutation.apply(key))
+            .thenRun(() -> audit.recordAcknowledgement(key));
+    writes.add(write);
+    return write;
+  }
+
+  private static Mutation createTransfer(
+      String source, String target, String key, long amount, long timestampMs) {
+    return Mutations.putEdge(
+        Elements.createVertexId("account", source),
+        "transfer",
+        Elements.createVertexId("account", target),
+        key,
+        timestampMs,
+        Map.of("amount", amount));
   }
 }

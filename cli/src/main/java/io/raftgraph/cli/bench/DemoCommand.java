@@ -21,11 +21,18 @@ public final class DemoCommand implements Callable<Integer> {
       description = "The time for which payments flow. Default: 30s.")
   Duration duration = Duration.ofSeconds(30);
 
+  @Option(
+      names = "--stay-up",
+      description = "Keeps the cluster running until Ctrl-C, and prints its web console's address.")
+  boolean staysUp;
+
   @Mixin LauncherOptions launcher = new LauncherOptions();
   @Spec CommandSpec command = CommandSpec.create();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    return FraudDemo.runDemo(launcher, duration, command.commandLine().getOut()::println) ? 0 : 1;
+    return FraudDemo.runDemo(launcher, duration, staysUp, command.commandLine().getOut()::println)
+        ? 0
+        : 1;
   }
 }

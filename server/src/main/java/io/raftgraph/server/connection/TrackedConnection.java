@@ -17,7 +17,7 @@ import java.util.function.ToIntFunction;
 
 /**
  * A connection that a {@link ConnectionLimiter} has admitted. Until it authenticates, this is its
- * first handler, and reports an estimate of its memory after each read.
+ * first handler, and reports an estimate of its memory after each read and response.
  */
 public final class TrackedConnection extends ChannelInboundHandlerAdapter {
   /** The estimated memory of a connection or of a request, and the granularity of all estimates. */
@@ -80,6 +80,11 @@ public final class TrackedConnection extends ChannelInboundHandlerAdapter {
     }
     receivedBytes += input.readableBytes();
     context.fireChannelRead(input);
+    reportMemory();
+  }
+
+  /** Updates the estimate, which includes unsent output. Called on the connection's loop. */
+  public void reportMemory() {
     int requestCount = countRequests();
     if (requestCount == 0) {
       receivedBytes = 0;

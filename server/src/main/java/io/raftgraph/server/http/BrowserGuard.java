@@ -8,31 +8,37 @@ import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.server.config.HostPort;
 import java.util.regex.Pattern;
 
-/** Refuses the requests that a web page can make the user's browser send to a node. */
+/** Refuses the requests that a web page other than the node's console makes a browser send. */
 final class BrowserGuard {
   private static final Pattern PORT_SUFFIX = Pattern.compile(":\\d*$");
 
   private final boolean isLoopback;
   private final String advertisedHost;
+  private final String originPrefix;
 
-  BrowserGuard(HostPort listenAddress, HostPort advertisedAddress) {
+  BrowserGuard(HostPort listenAddress, HostPort advertisedAddress, boolean usesTls) {
     this.isLoopback = listenAddress.isLoopback();
     this.advertisedHost = advertisedAddress.host();
+    this.originPrefix = usesTls ? "https://" : "http://";
   }
 
-  /**
-   * Throws {@code PERMISSION_DENIED} if {@code headers} show that a web page caused the request.
-   */
+  /** Throws {@code PERMISSION_DENIED} if {@code headers} show a request of another origin. */
   void checkHeaders(HttpHeaders headers) {
+    String host = headers.get(HttpHeaderNames.HOST);
+    String origin = headers.get(HttpHeaderNames.ORIGIN);
     // The value "none" marks an address that the user typed.
-    if (headers.contains(HttpHeaderNames.ORIGIN)
-        || !headers.get("sec-fetch-site", "none").equals("none")) {
+    String site = headers.get("sec-fetch-site", "none");
+    if ((origin != null && (host == null || !origin.equalsIgnoreCase(originPrefix + host)))
+        || !(site.equals("none") || site.equals("same-origin"))) {
       throw new RaftGraphException(
           ErrorCode.PERMISSION_DENIED,
-          "requests from web pages are refused: the request has an Origin or Sec-Fetch-Site header");
+          "requests from other web pages are refused: the Origin or Sec-Fetch-Site header names another origin");
     }
-    String host = headers.get(HttpHeaderNames.HOST);
-    if (isLoopback && host != null && !isLocalHost(PORT_SUFFIX.matcher(host).replaceFirst(""))) {
+    // After DNS rebinding, another page is of the same origin.
+    boolean isFromPage = origin != null || !site.equals("none");
+    if ((isLoopback || isFromPage)
+        && host != null
+        && !isLocalHost(PORT_SUFFIX.matcher(host).replaceFirst(""))) {
       throw new RaftGraphException(
           ErrorCode.PERMISSION_DENIED,
           "the Host header must be localhost, an IP address or the host of http.advertised_address");

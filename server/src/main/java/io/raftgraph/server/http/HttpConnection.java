@@ -290,6 +290,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
               isResponding = false;
               processInput();
             });
+    if (!isAuthenticated && isWriting && channel.isActive()) {
+      channel.pipeline().get(TrackedConnection.class).reportMemory();
+    }
   }
 
   private void closeWithError(ErrorDetail error) {

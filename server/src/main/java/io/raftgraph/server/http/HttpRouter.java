@@ -45,6 +45,7 @@ final class HttpRouter {
   private final ApiContext api;
   private final HttpServer.Sources sources;
   private final BrowserGuard browserGuard;
+  private final ConsoleFiles consoleFiles = new ConsoleFiles();
   private final Executor backgroundExecutor;
   private final Map<String, ApiMethod> methodsByPath =
       ApiMethods.ALL.stream()
@@ -58,17 +59,22 @@ final class HttpRouter {
     this.browserGuard =
         new BrowserGuard(
             api.settings().get(ServerSettings.HTTP.listenAddress()),
-            ServerSettings.HTTP.getAdvertisedAddress(api.settings()));
+            ServerSettings.HTTP.getAdvertisedAddress(api.settings()),
+            api.tls() != null);
   }
 
   /** Returns the handler of {@code request}, or throws {@link RaftGraphException} to refuse it. */
   BodyHandler routeRequest(Channel channel, HttpRequest request, Runnable onAuthorized) {
-    browserGuard.checkHeaders(request.headers());
-    api.checkTarget(key -> request.headers().get(key.name()));
     QueryStringDecoder uri =
         new QueryStringDecoder(SCHEME_AND_AUTHORITY.matcher(request.uri()).replaceFirst(""));
     String path = uri.rawPath();
     boolean isGet = request.method().equals(HttpMethod.GET);
+    // A link on another page may open the console, which runs nothing from its address.
+    if (isGet && consoleFiles.hasFile(path)) {
+      return _ -> CompletableFuture.completedFuture(consoleFiles.createResponse(path));
+    }
+    browserGuard.checkHeaders(request.headers());
+    api.checkTarget(key -> request.headers().get(key.name()));
     ApiMethod method = methodsByPath.get(path);
     if (method != null) {
       // Only the methods without arguments or effects need no role.

@@ -274,7 +274,12 @@ class ApiIT {
   @ValueSource(
       strings = {
         "Origin: https://page.example",
+        "Origin: null",
+        "Origin: http://localhost:1\nHost: localhost:2",
+        "Origin: https://localhost\nHost: localhost",
+        "Origin: http://rebound.example\nHost: rebound.example",
         "Sec-Fetch-Site: cross-site",
+        "Sec-Fetch-Site: same-site",
         "Host: rebound.example:7401"
       })
   void requestFromAWebPageIsRefused(String header) throws IOException {
