@@ -1,5 +1,6 @@
 package io.raftgraph.engine.runtime;
 
+import java.util.SplittableRandom;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -45,6 +46,8 @@ public final class EngineLoop implements Executor {
   private static final int MAX_LOCAL_ROUNDS_PER_CYCLE = 4;
   private static final long MAX_IDLE_NS = TimeUnit.SECONDS.toNanos(1);
 
+  private static final long MIN_SPREAD_PERIOD_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
   /** A loop that runs at all reads the clock at least once per {@link #MAX_IDLE_NS}. */
   private static final long MIN_STALL_NS = 2 * MAX_IDLE_NS;
 
@@ -56,6 +59,7 @@ public final class EngineLoop implements Executor {
   private final int index;
   private final Topology topology;
   private final RandomGenerator random;
+  private final RandomGenerator spreadRandom;
   private final Endpoints endpoints = new Endpoints(this);
   private final Timers timers = new Timers();
   private final Timers repeatingTimers = new Timers();
@@ -88,6 +92,7 @@ public final class EngineLoop implements Executor {
     this.topology = topology;
     this.delay = node.getLoad().addLoop();
     this.random = platform.createRandom();
+    this.spreadRandom = new SplittableRandom(((long) getNodeId() << Integer.SIZE) + index);
     refreshClock();
     this.messenger = new Messenger(this);
     this.calls = new ShardCalls(this);
@@ -225,14 +230,22 @@ public final class EngineLoop implements Executor {
 
   /**
    * Runs {@code task} at every multiple of {@code periodNs} until the node stops. While the node is
-   * idle, a run is deferred to the next full second; see {@link #markActive}.
+   * idle, a run is deferred to the next full second; see {@link #markActive}. While it is busy,
+   * each task with a long period has its own delay of under half of that, because together they
+   * would stall all loops for milliseconds. See journal/cheaper-writes.md.
    */
   public void scheduleRepeating(long periodNs, Runnable task) {
+    long busyDelayNs =
+        periodNs < MIN_SPREAD_PERIOD_NS ? 0 : spreadRandom.nextLong(Math.min(periodNs, MAX_IDLE_NS) / 2);
+    scheduleRepetition(periodNs, busyDelayNs, task);
+  }
+
+  private void scheduleRepetition(long periodNs, long busyDelayNs, Runnable task) {
     repeatingTimers.add(
-        getNextMultipleNs(periodNs),
+        getNextMultipleNs(periodNs) + (platform.isBusy() ? busyDelayNs : 0),
         () -> {
           task.run();
-          scheduleRepeating(periodNs, task);
+          scheduleRepetition(periodNs, busyDelayNs, task);
         });
   }
 
