@@ -3,8 +3,8 @@ package io.raftgraph.engine.membership;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.PeerHealth;
 import io.raftgraph.engine.runtime.Topology;
+import io.raftgraph.engine.shard.EntryListener;
 import io.raftgraph.engine.shard.Replica;
-import io.raftgraph.engine.shard.ReplicaListener;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.engine.wire.SystemKeys;
@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The placement is first committed to the shard's own log. Otherwise a later leader with an
  * older cached map would undo the move.
  */
-final class MoveExecutor implements ReplicaListener {
+final class MoveExecutor implements EntryListener {
   private static final long STEP_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final Replicas replicas;

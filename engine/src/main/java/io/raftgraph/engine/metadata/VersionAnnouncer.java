@@ -1,8 +1,8 @@
 package io.raftgraph.engine.metadata;
 
 import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.shard.EntryListener;
 import io.raftgraph.engine.shard.Replica;
-import io.raftgraph.engine.shard.ReplicaListener;
 import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.protocol.v1.NodeInfo;
 import io.raftgraph.raft.Entry;
@@ -14,7 +14,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The metadata leader's announcement of its version to every node. Runs on the control loop. */
-public final class VersionAnnouncer implements ReplicaListener {
+public final class VersionAnnouncer implements EntryListener {
   private static final long PING_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
 
   private final EngineLoop loop;

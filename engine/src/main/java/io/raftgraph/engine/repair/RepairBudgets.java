@@ -5,8 +5,8 @@ import io.raftgraph.engine.background.BackgroundScheduler;
 import io.raftgraph.engine.background.BackgroundScheduler.Priority;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Settings;
+import io.raftgraph.engine.shard.EntryListener;
 import io.raftgraph.engine.shard.Replica;
-import io.raftgraph.engine.shard.ReplicaListener;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.raft.Entry;
 import java.util.concurrent.TimeUnit;
@@ -57,7 +57,7 @@ final class RepairBudgets {
   /** Starts to sample the timer delay, the commit latency and the live writes of {@code loop}. */
   void monitor(EngineLoop loop, Replicas replicas) {
     var counter =
-        new ReplicaListener() {
+        new EntryListener() {
           long byteCount;
 
           @Override

@@ -4,9 +4,9 @@ import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.engine.metadata.ControlPlane;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Node;
+import io.raftgraph.engine.shard.EntryListener;
 import io.raftgraph.engine.shard.NodeReplicas;
 import io.raftgraph.engine.shard.Replica;
-import io.raftgraph.engine.shard.ReplicaListener;
 import io.raftgraph.engine.shard.RetainedFiles;
 import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.engine.wire.proto.CleanupRequest;
@@ -23,7 +23,7 @@ import java.util.function.BiConsumer;
 import java.util.function.ToLongFunction;
 
 /** Applies the retention policy to the replicas of one loop. */
-public final class RetentionService implements ReplicaListener {
+public final class RetentionService implements EntryListener {
   private static final long INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /** A full disk ends no snapshot while its replica may still be suspended instead. */

@@ -1,9 +1,9 @@
 package io.raftgraph.engine.runtime;
 
-import java.util.SplittableRandom;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
@@ -236,7 +236,9 @@ public final class EngineLoop implements Executor {
    */
   public void scheduleRepeating(long periodNs, Runnable task) {
     long busyDelayNs =
-        periodNs < MIN_SPREAD_PERIOD_NS ? 0 : spreadRandom.nextLong(Math.min(periodNs, MAX_IDLE_NS) / 2);
+        periodNs < MIN_SPREAD_PERIOD_NS
+            ? 0
+            : spreadRandom.nextLong(Math.min(periodNs, MAX_IDLE_NS) / 2);
     scheduleRepetition(periodNs, busyDelayNs, task);
   }
 

@@ -1,8 +1,8 @@
 package io.raftgraph.engine.schema;
 
 import io.raftgraph.engine.runtime.Caller;
+import io.raftgraph.engine.shard.EntryListener;
 import io.raftgraph.engine.shard.Replica;
-import io.raftgraph.engine.shard.ReplicaListener;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.shard.Waiter;
 import io.raftgraph.engine.wire.MessageType;
@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
  * Runs a {@link Rollout} of the newest revision while this loop leads the metadata group, and logs
  * its decision. A new leader starts the rollout again, so no failure leaves a change unfinished.
  */
-final class SchemaController implements ReplicaListener {
+final class SchemaController implements EntryListener {
   private static final Logger LOG = LoggerFactory.getLogger(SchemaController.class);
 
   /** The term and the version of the system value that {@link #state} was read from. */

@@ -358,12 +358,16 @@ public final class Replica {
     }
     LogEntry logEntry = ReplicaRaftHost.toLogEntry(entry);
     try {
-      replicas.notifyListeners(listener -> listener.onEntryCommitted(this, entry));
+      for (EntryListener listener : replicas.getEntryListeners()) {
+        listener.onEntryCommitted(this, entry);
+      }
       publishedLog.beginApply(entry.index());
       applied.apply(logEntry);
       publishedLog.markNextEntryApplied();
       log.commitEntry(logEntry, getState().getLoggedTimeMs());
-      replicas.notifyListeners(listener -> listener.onEntryApplied(this, entry));
+      for (EntryListener listener : replicas.getEntryListeners()) {
+        listener.onEntryApplied(this, entry);
+      }
     } catch (CorruptFileException e) {
       quarantine(e);
       return;

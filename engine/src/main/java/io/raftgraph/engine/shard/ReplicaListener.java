@@ -1,7 +1,6 @@
 package io.raftgraph.engine.shard;
 
 import io.raftgraph.raft.Configuration;
-import io.raftgraph.raft.Entry;
 import io.raftgraph.storage.segment.LogEntry;
 import java.util.List;
 import java.util.function.Supplier;
@@ -19,15 +18,9 @@ public interface ReplicaListener {
   /** Called after a change of term, role, leader, configuration or {@link Replica#isLeader}. */
   default void onRoleChanged(Replica replica) {}
 
-  /** Called before {@code entry} is applied, and before any report or read reveals its commit. */
-  default void onEntryCommitted(Replica replica, Entry entry) {}
-
-  /** Called after {@code entry} is applied and appended to the segments, before its waiters run. */
-  default void onEntryApplied(Replica replica, Entry entry) {}
-
   /**
-   * Called instead of {@link #onEntryApplied} after a repair has applied {@code entries}, of which
-   * only the last can change a system value.
+   * Called instead of {@link EntryListener#onEntryApplied} after a repair has applied {@code
+   * entries}, of which only the last can change a system value.
    */
   default void onEntriesCopied(Replica replica, Supplier<List<LogEntry>> entries) {}
 

@@ -56,6 +56,7 @@ public final class Replicas implements Topology.Listener {
   private final @Nullable Replica[] replicasByShard;
   private final List<Replicas> replicasByLoop;
   private final List<ReplicaListener> listeners = new ArrayList<>();
+  private final List<EntryListener> entryListeners = new ArrayList<>();
 
   /** The shards whose files a background task is loading or deleting. */
   private final BitSet busyShards = new BitSet();
@@ -176,6 +177,9 @@ public final class Replicas implements Topology.Listener {
 
   public void addListener(ReplicaListener listener) {
     listeners.add(listener);
+    if (listener instanceof EntryListener entryListener) {
+      entryListeners.add(entryListener);
+    }
   }
 
   /** Registers {@code handler}. A call for a shard without an open replica here is redirected. */
@@ -301,6 +305,10 @@ public final class Replicas implements Topology.Listener {
     for (Replica replica : openReplicas) {
       replica.onDurable(position);
     }
+  }
+
+  List<EntryListener> getEntryListeners() {
+    return entryListeners;
   }
 
   void notifyListeners(Consumer<ReplicaListener> notification) {

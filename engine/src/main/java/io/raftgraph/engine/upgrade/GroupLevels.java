@@ -1,8 +1,8 @@
 package io.raftgraph.engine.upgrade;
 
 import io.raftgraph.engine.runtime.Topology;
+import io.raftgraph.engine.shard.EntryListener;
 import io.raftgraph.engine.shard.Replica;
-import io.raftgraph.engine.shard.ReplicaListener;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.shard.Waiter;
 import io.raftgraph.engine.wire.FeatureRange;
@@ -25,7 +25,7 @@ import java.util.function.Supplier;
  * happens only if the node lost its {@link PromiseFile} with its disk, or was added during the
  * finalization.
  */
-final class GroupLevels implements ReplicaListener, Topology.Listener {
+final class GroupLevels implements EntryListener, Topology.Listener {
   private final Topology topology;
   private final Replicas replicas;
   private final FeatureRange range;

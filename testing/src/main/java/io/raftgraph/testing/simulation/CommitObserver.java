@@ -2,8 +2,8 @@ package io.raftgraph.testing.simulation;
 
 import io.raftgraph.engine.retention.RetentionFloor;
 import io.raftgraph.engine.runtime.RecoveryPlans;
+import io.raftgraph.engine.shard.EntryListener;
 import io.raftgraph.engine.shard.Replica;
-import io.raftgraph.engine.shard.ReplicaListener;
 import io.raftgraph.graph.log.EntryReader;
 import io.raftgraph.protocol.ResumeToken;
 import io.raftgraph.protocol.v1.Change;
@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
  * Watches every replica of a run: checks that a term has one leader and an index one entry, and
  * keeps the changes for the history checker, since retention removes them from the cluster.
  */
-final class CommitObserver implements ReplicaListener {
+final class CommitObserver implements EntryListener {
   private static final Logger LOG = LoggerFactory.getLogger(CommitObserver.class);
 
   private static final class Group {

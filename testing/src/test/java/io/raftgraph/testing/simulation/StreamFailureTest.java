@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Message;
 import io.raftgraph.engine.retention.RetentionFloor;
+import io.raftgraph.engine.shard.EntryListener;
 import io.raftgraph.engine.shard.Replica;
-import io.raftgraph.engine.shard.ReplicaListener;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.protocol.v1.Change;
 import io.raftgraph.protocol.v1.ErrorCode;
@@ -426,7 +426,7 @@ class StreamFailureTest {
       Entry entry =
           new Entry(
               replica.getAppliedIndex() + 1, replica.getTerm(), Entry.COMMAND, new byte[] {1, -1});
-      ((ReplicaListener) fetchService).onEntryApplied(replica, entry);
+      ((EntryListener) fetchService).onEntryApplied(replica, entry);
     }
     runUntil(() -> subscriber.isClosed);
 

@@ -3,9 +3,9 @@ package io.raftgraph.engine.index.source;
 import io.raftgraph.engine.retention.RetentionFloor;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Node;
+import io.raftgraph.engine.shard.EntryListener;
 import io.raftgraph.engine.shard.NodeReplicas;
 import io.raftgraph.engine.shard.Replica;
-import io.raftgraph.engine.shard.ReplicaListener;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.graph.schema.IndexLayout;
 import io.raftgraph.raft.Entry;
@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link RecentEntries} of a node's replicas, and the layouts that they serve. Thread-safe. */
-public final class FeedSource implements ReplicaListener {
+public final class FeedSource implements EntryListener {
   private static final long FLOOR_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
 
   private static final int MAX_LAYOUT_COUNT = 4;

@@ -2,8 +2,8 @@ package io.raftgraph.engine.stream.fetch;
 
 import io.raftgraph.engine.runtime.Caller;
 import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.shard.EntryListener;
 import io.raftgraph.engine.shard.Replica;
-import io.raftgraph.engine.shard.ReplicaListener;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.shard.Waiter;
 import io.raftgraph.engine.stream.StreamErrors;
@@ -22,7 +22,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Serves fetches from the replicas of one loop. */
-public final class FetchService implements ReplicaListener {
+public final class FetchService implements EntryListener {
   public static final long TICK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final @Nullable ShardFeed[] feedsByShard;

@@ -6,9 +6,9 @@ import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Platform;
 import io.raftgraph.engine.shard.AppliedState;
 import io.raftgraph.engine.shard.Checkpoint;
+import io.raftgraph.engine.shard.EntryListener;
 import io.raftgraph.engine.shard.PinnedCheckpoints;
 import io.raftgraph.engine.shard.Replica;
-import io.raftgraph.engine.shard.ReplicaListener;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.wire.SystemKeys;
 import io.raftgraph.graph.store.Snapshot;
@@ -35,7 +35,7 @@ import org.slf4j.LoggerFactory;
  * Keeps a {@link SnapshotView} on each replica of a loop while a pin names its index. A view is the
  * mapped checkpoint file, and until that is written, the frozen graph that the checkpoint writes.
  */
-public final class SnapshotViews implements ReplicaListener {
+public final class SnapshotViews implements EntryListener {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotViews.class);
   private static final long UPDATE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
