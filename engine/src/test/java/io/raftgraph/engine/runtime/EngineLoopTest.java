@@ -2,6 +2,7 @@ package io.raftgraph.engine.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.TimeUnit;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -44,6 +45,24 @@ final class EngineLoopTest {
 
     loop.runCycle();
     assertThat(events).containsExactly("after input", "timer", "cycle end");
+  }
+
+  @Test
+  void busyLoopRunsEachSlowTimerOncePerPeriodAtItsOwnTime() {
+    long periodNs = TimeUnit.SECONDS.toNanos(1);
+    long startNs = platform.nowNs - platform.nowNs % periodNs + periodNs;
+    List<Long> runTimesNs = new ArrayList<>();
+    platform.isBusy = true;
+    for (int timer = 0; timer < 10; timer++) {
+      loop.scheduleRepeating(periodNs, () -> runTimesNs.add(platform.nowNs));
+    }
+
+    for (; platform.nowNs < startNs + 3 * periodNs - TASK_TIME_NS; platform.nowNs += TASK_TIME_NS) {
+      loop.markActive();
+      loop.runCycle();
+    }
+
+    assertThat(runTimesNs).hasSize(30).doesNotHaveDuplicates();
   }
 
   private void submitTasks(int taskCount) {

@@ -122,7 +122,7 @@ final class ClaimVoteTest {
           .filter(node -> node != homeNode)
           .forEach(node -> cluster.crashNode(node, Duration.ZERO));
       int otherShard = shard % (BlockingCluster.SHARD_COUNT - 1) + 1;
-      for (int attempt = 0; attempt < 10; attempt++) {
+      for (int attempt = 0; attempt < 30; attempt++) {
         cluster.runFor(Duration.ofMillis(10));
         var _ = cluster.send(homeNode, createRequest(otherShard, "second"));
       }
@@ -130,7 +130,8 @@ final class ClaimVoteTest {
       cluster.healNetwork();
 
       assertReused(
-          cluster, homeNode % BlockingCluster.NODE_COUNT + 1, createRequest(HOME_SHARD, "second"));
+          cluster, homeNode % BlockingCluster.NODE_COUNT + 1, createRequest(otherShard, "second"));
+      assertThat(cluster.getChanges(otherShard)).isEmpty();
     }
   }
 
