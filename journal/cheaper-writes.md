@@ -3,7 +3,8 @@
 ## Problem
 
 Once checks run on an index, writes limit the rated load. The goal was 60,000 `production` writes/s on `box`, also with a rack down, at a p99 of 25 ms and 100 µs each.
-**It is missed.** Such a write costs 287 µs on six nodes and 191 µs on four, with its share of 300 consumers, and its p99 is 30 and 25.5 ms.
+**The CPU goal is missed.** Such a write costs 287 µs on six nodes and 191 µs on four, with its share of 300 consumers. A first pass left p99 at 36 and 28 ms.
+[A second pass](#the-timeline-of-an-edge) about halved the median, for more CPU time on cores that are otherwise idle.
 
 ## Method
 
@@ -80,12 +81,21 @@ Two bodies with one id must meet before either is proposed, because a new leader
 | That, and a new home leader fences all shards and searches their outcomes | Each election would need every shard |
 | **The leader and a witness vote from memory, and a new leader collects the witnesses' claims** | Chosen. 1.9 to 3.8 ms less, for three more small messages and 0 to 15 µs |
 
-The idea is that of the witnesses in CURP (Park and Ousterhout, NSDI 2019). A majority suffices here, because an id with two recovered bodies can go to neither.
+The idea is that of the witnesses in CURP (Park and Ousterhout, NSDI 2019).
 [The write path](../docs/internals/writes.md#starting-before-the-claims-commit) lists the invariants. The price: if both voters lose their memory before the claim reaches a disk, an unanswered
 write has run without a recorded claim until its retry. A write that is in flight when its home shard loses the majority could already go unchecked.
 
-**The votes are off by default.** An independent tester (model) sent pairs of concurrent requests with one id while single nodes failed. With votes, both were refused in 55 of 129,409 pairs;
-release 0.3.0 never did that in 37,463. A default must not weaken a guarantee for 3 ms, so the default is the row "Only the new pacing" above.
+**The first version weakened a guarantee.** An independent tester (model) sent pairs of concurrent requests with one id while single nodes failed. With votes, both were refused in 55 of 129,409 pairs;
+release 0.3.0 never did that in 37,463. Each coordinator chose its witness, so a new leader could find one body on each follower, and not know which one the dead leader had granted.
+
+| Repair | Verdict |
+|---|---|
+| The id's hash selects the witness | With a rack down, half of the ids have none |
+| Followers vote when they receive the leader's entry | Unambiguous, but three legs instead of two |
+| The coordinator of a granted claim tells the new leader | It often fails together with the old one |
+| **The leader names the witnesses for a round, and announces the next round only after the last one's claims are committed** | Chosen, and now the only mode. It is Fast Paxos with one fixed fast quorum |
+
+Rounds also replaced the witness's own submission of a leftover claim, which took the id of a request that the leader had refused. A restarted witness has forgotten its votes, so it first asks for a new round.
 
 **The second commit stays.** An acknowledged edge must be visible to a majority of the target's replicas, which takes the same legs with or without their sync. [mirrors.md](mirrors.md) has the unsafe overlap.
 
@@ -106,21 +116,71 @@ pair of shards has 15 per second. It stays because it costs one timer per shard,
 
 | Fault | Simulator | Scripted test |
 |---|---|---|
-| A new leader ignores the witnesses | 8 of 40 `BARRIERS` seeds | Fails |
-| It answers claims before it has collected them | 4 of 40 | Not run |
-| Votes of different terms count | 2 of 40 | Fails |
-| The leader's vote suffices | 4 of 40 | Not run |
-| A witness votes without holding the claim | 0 of 40 | Fails |
-| Of two recovered bodies, one wins | 0 of 40 | Fails |
+| A new leader ignores the witnesses | 2 of 40 `BARRIERS` seeds | Fails |
+| The leader votes in any round | 3 of 40 | Passes |
+| A round is announced before the commit | 2 of 40 | Passes |
+| The leader's vote suffices | 4 of 40 | Fails |
+| A witness votes for a second body | 1 of 40 | Fails |
+| A witness votes in any term | 0 of 40 | Fails |
+| A restarted witness votes in its old round | 0 of 40 | Fails |
+| An earlier round's body wins | 0 of 40 | `HeldClaimsTest` was added for it |
 | A delete skips a source with a notice | 0 of 150 seeds | Fails |
 | A source acknowledges early without a notice | 10 of 38 | Fails |
 | It withdraws the notice with a backlog | 4 of 60 | Not run |
 | A withdrawal overrides a later notice | 3 of 60 | Not run |
 
-The first probe kept three pairs of requests in flight. They stalled as soon as a fault began, and the first fault passed 20 seeds; pairs now start at a steady rate. The history checker
+The first probe kept three pairs of requests in flight. They stalled as soon as a fault began, and the first fault passed 20 seeds; pairs now start at a steady rate. With rounds it passed 40 again: the probe's
+writes timed out before a failover ended, and writes that skipped their claim excused the rest. Most now outlast it, and a revoked grant fails the run by itself. The history checker
 missed both faults around deletes in 150 seeds, so `EarlyAcknowledgementChecker` checks the invariant at each commit.
+
+## The timeline of an edge
+
+A message waits half a cycle for its receiver's poll, and then for that loop's work before its output. With cycles of 1 ms at 60% utilization, such a visit takes about 0.9 ms. The measured column is from
+three nodes with three loops at 24,000 to 26,000 writes/s, before and after this pass; the first row is the remainder. The floor has no pacing: 0.05 ms per leg and 0.4 ms per sync.
+
+| Stage | Legs between nodes | Hand-offs | Syncs | Before, ms | After | Floor |
+|---|--:|--:|--:|--:|--:|--:|
+| The generator's tick, the client, and the connection's loop both ways | 2 to the client | 2 | | 1.8 | 1.0 | 0.6 |
+| Claim | 4, now 2 | 2 | 1, now 0 | 6.3 | 2.0 | 0.1 |
+| Out half | 2 | | 1 | 3.8 | 2.6 | 0.5 |
+| In half | 4 | 2 | 1 | 6.2 | 3.8 | 0.6 |
+| Median write | | | | 18.0 | 9.5 | 1.8 |
+
+A follower's sync cost up to two cycles: the WAL got the entry after the loop's applies, and the acknowledgement waited for the cycle after the sync. The leader's own sync already overlapped replication, and no write waits for a commit notice.
+
+The key is that a poll costs about an eighth of a round of packets. So a loop now polls more often than it sends. It does so only in spare time, so its capacity stays: at saturation the loops used 473 µs per payment without these polls, and 484 to 491 with them.
+
+Variants alternated every 0.5 s within one run, with 4 to 8 windows each. Cells are write p50 in ms, and µs of the loops and the WAL thread. Each row adds to the one above it, unless it says otherwise.
+
+| Variant | Three nodes, 24,000 writes/s | `box`, 40,000 writes/s | `box`, 60,000 writes/s | `box`, dedicated index nodes, 35,000 payments/s |
+|---|--:|--:|--:|--:|
+| CPU time that other guests took | 5% | 4% | 15% | 6% |
+| Committed claims, 1 ms cycles | 20.2; 218 | 17.9; 302 | 27.2; 223 | 23.0; 374 |
+| **Votes** | 16.5; 223 | 15.9; 327 | 24.5; 227 | 20.5; 380 |
+| **Followers apply after the output** | 13.9; 222 | 14.5; 329 | 22.9; 228 | 19.3; 377 |
+| **Three polls per cycle** | 9.7; 240, with unpaced syncs | 11.7; 375 | 20.6; 247 | 16.4; 398 |
+| **Cycles of 0.6 ms with two polls** | | | | 12.9; 410 |
+| Votes and three polls, without the later applies | 11.1; 232 | 11.6; 377 | 21.5; 242 | 16.7; 403 |
+| Cycles of 0.6 ms with two polls, and one connection per peer | | 10.8; 338 | 20.6; 230 | 16.4; 398 |
+| Cycles of 2 ms with four polls | | 16.2; 319 | 22.5; 222 | |
+
+So the later applies matter only on a loop that has no time for polls. Cycles now stay at 0.6 ms up to 65% utilization, instead of 36%. Writing the output after the reads is left to large clusters, because reads also run after each poll.
+
+**Timers.** About 40 slow timers of every loop expired at the same full second, so that an idle node wakes once. Writes that began within 20 ms of it took 2 ms longer on average, and those timers were in 54 of 299 stack samples
+of cycles over 2.5 ms. A busy node now spreads them, which left 20 of 581 in a noisier run. The effect on p99 was not measured by itself.
+
+**Listeners.** Each apply called 21 listeners twice, about 2% of the profile. Nine observe entries. The gain is below the noise of a run.
+
+| No gain, on three nodes | Result |
+|---|---|
+| Followers apply every 10 or 30 ms, in one update of the store | 218 µs became 217 and 215. The guess was 5%: an apply's cost follows its changes, not its cold shard |
+| A granted claim waits up to 2 ms for another change's entry | 229 became 226, and 218 became 216 |
+| Entries at least 1.2 ms apart | 229 became 223, for 0.9 ms |
+| Unpaced WAL syncs, or every 0.6 ms | 0 to 1 ms, within the noise |
+| Proposals after every poll | The same latency, for 2 to 4% more CPU |
+| A node's loops on one grid, with a second poll before the output | 12.7 ms, against 11.1 with three polls |
 
 ## Not tried
 
-- Applying followers' entries after a cycle's output. They are a fifth of the work before it, so an estimated 1 ms per write.
 - Placing each loop's shards on the same two peers, which would halve its packets.
+- Polls between slices of a backlog of reads. A prototype gained nothing at saturation, where the reads then got less time.
