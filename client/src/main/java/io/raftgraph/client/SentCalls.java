@@ -2,6 +2,7 @@ package io.raftgraph.client;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Collections;
 import java.util.AbstractCollection;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -20,6 +21,12 @@ final class SentCalls extends AbstractCollection<PendingCall> {
   private static final class Block {
     final @Nullable PendingCall[] calls = new PendingCall[BLOCK_SIZE];
     int callCount;
+
+    /** All earlier calls are removed. */
+    int startIndex;
+
+    /** No later call is added yet. */
+    int endIndex;
   }
 
   /** By call id divided by {@link #BLOCK_SIZE}. Only the block of the next id may be empty. */
@@ -34,6 +41,7 @@ final class SentCalls extends AbstractCollection<PendingCall> {
     Block block = blocks.computeIfAbsent(nextCallId / BLOCK_SIZE, number -> new Block());
     block.calls[(int) (nextCallId % BLOCK_SIZE)] = call;
     block.callCount++;
+    block.endIndex = (int) (nextCallId % BLOCK_SIZE) + 1;
     callCount++;
     readCount += call.isRead() ? 1 : 0;
     return nextCallId++;
@@ -45,6 +53,9 @@ final class SentCalls extends AbstractCollection<PendingCall> {
     PendingCall call = block == null ? null : block.calls[(int) (callId % BLOCK_SIZE)];
     if (block != null && call != null) {
       block.calls[(int) (callId % BLOCK_SIZE)] = null;
+      while (block.startIndex < block.endIndex && block.calls[block.startIndex] == null) {
+        block.startIndex++;
+      }
       callCount--;
       readCount -= call.isRead() ? 1 : 0;
       if (--block.callCount == 0 && callId / BLOCK_SIZE != nextCallId / BLOCK_SIZE) {
@@ -65,7 +76,7 @@ final class SentCalls extends AbstractCollection<PendingCall> {
 
   @Override
   public Iterator<PendingCall> iterator() {
-    return new CallIterator();
+    return callCount == 0 ? Collections.emptyIterator() : new CallIterator();
   }
 
   private final class CallIterator implements Iterator<PendingCall> {
@@ -73,18 +84,21 @@ final class SentCalls extends AbstractCollection<PendingCall> {
     private @Nullable PendingCall[] calls = new PendingCall[0];
     private long firstCallId;
     private int index;
+    private int endIndex;
     private long lastCallId;
 
     @Override
     public boolean hasNext() {
-      while (index == calls.length || calls[index] == null) {
-        if (index < calls.length) {
+      while (index == endIndex || calls[index] == null) {
+        if (index < endIndex) {
           index++;
         } else if (blockNumbers.hasNext()) {
           Long number = blockNumbers.next();
-          calls = requireNonNull(blocks.get(number)).calls;
+          Block block = requireNonNull(blocks.get(number));
+          calls = block.calls;
           firstCallId = number * BLOCK_SIZE;
-          index = 0;
+          index = block.startIndex;
+          endIndex = block.endIndex;
         } else {
           return false;
         }
