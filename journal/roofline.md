@@ -28,7 +28,7 @@ on `box`, whose loops have five peers instead of two. There are 2,700 samples, s
 |---|--:|--:|--:|---|
 | Executing four reads on the index | 15% | 72 | 13 | The floor is a specialized prototype with warm caches. A cycle has one or two checks |
 | Planning, joining and compacting them | 9% | 43 | 12 | The response is written, copied twice and encoded again |
-| Feeding three indexes, and answering their probes | 12% | 56 | 10 | Each round visits every shard on every voter, and each entry publishes a version |
+| Feeding three indexes, and answering their probes | 12% | 56 | 10 | Since then [0.6 times as much](traversal-index.md#the-cpu-of-the-feed), so about 33. Each round still visits every shard on every voter, and a quarter is the apply |
 | Six applies, and the streams | 13% | 61 | 15 | Entries of one or two changes |
 | Validation, claims, mirrors and Raft | 13% | 62 | 15 | 9.5 messages between nodes |
 | `send` and `recv` | 7% | 32 | 18 | About three packets each way |

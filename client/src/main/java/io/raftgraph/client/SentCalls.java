@@ -2,9 +2,9 @@ package io.raftgraph.client;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.Collections;
 import java.util.AbstractCollection;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;

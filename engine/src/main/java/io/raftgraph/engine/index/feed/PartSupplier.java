@@ -254,7 +254,12 @@ final class PartSupplier {
     callReplica(
         firstNode,
         MessageType.READ_INDEX_LOG,
-        new LogRequest(live.getLayout().getSchema(), minEpoch, position.index(), position.term())
+        new LogRequest(
+                live.getLayout().getSchema(),
+                minEpoch,
+                position.index(),
+                position.term(),
+                loop.getNode().getIndexNodes().isOwnIndexReady())
             ::writeTo,
         this::applyLogPage,
         code -> {

@@ -37,10 +37,10 @@ public final class HistoryHandler {
   private final FeedSource source;
   private final PageReader pages;
 
-  /** Live reads may wait for a page of the log, so it does not yield to them. */
-  private final BackgroundQueue logQueue;
+  /** Live reads may wait for the log pages of a ready index, so these do not yield to them. */
+  private final BackgroundQueue urgentQueue;
 
-  private final BackgroundQueue snapshotQueue;
+  private final BackgroundQueue buildQueue;
   private IndexLayout layout = IndexLayout.EMPTY;
 
   private HistoryHandler(
@@ -52,10 +52,9 @@ public final class HistoryHandler {
     this.loop = loop;
     this.source = source;
     pages = new PageReader(pageBytes);
-    logQueue = scheduler.createSerialQueue(BackgroundScheduler.Priority.REPAIR, bytesPerSecond);
-    snapshotQueue =
-        scheduler.createSerialQueue(BackgroundScheduler.Priority.CATCH_UP, bytesPerSecond);
-    snapshotQueue.setRateGrowth(RATE_GROWTH_PERIOD, bytesPerSecond);
+    urgentQueue = scheduler.createSerialQueue(BackgroundScheduler.Priority.REPAIR, bytesPerSecond);
+    buildQueue = scheduler.createSerialQueue(BackgroundScheduler.Priority.CATCH_UP, bytesPerSecond);
+    buildQueue.setRateGrowth(RATE_GROWTH_PERIOD, bytesPerSecond);
   }
 
   public static void install(
@@ -74,13 +73,13 @@ public final class HistoryHandler {
     LogRequest request = LogRequest.readFrom(body);
     // The index may have a layout from before this node's start, which its probes cannot send.
     source.addLayout(compileLayout(request.layout()));
-    Read read = new Read(replica, caller, logQueue);
+    Read read = new Read(replica, caller, request.isUrgent() ? urgentQueue : buildQueue);
     read.submit(request.minEpoch(), () -> readLog(read, replica, request));
   }
 
   private void onSnapshotRequest(Replica replica, Caller caller, WireReader body) {
     SnapshotRequest request = SnapshotRequest.readFrom(body);
-    Read read = new Read(replica, caller, snapshotQueue);
+    Read read = new Read(replica, caller, buildQueue);
     read.submit(request.minEpoch(), () -> readSnapshot(read, replica, request));
   }
 

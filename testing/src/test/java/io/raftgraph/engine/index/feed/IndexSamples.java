@@ -49,7 +49,7 @@ public final class IndexSamples {
     samples.add("FeedProbe", probe::writeTo);
     samples.add("FeedProbe fingerprint", output -> output.writeLong(LAYOUT.getFingerprint()));
     samples.add("FeedReport", createReport()::writeTo);
-    samples.add("LogRequest", new LogRequest(Samples.SCHEMA, 1, 201, 202)::writeTo);
+    samples.add("LogRequest", new LogRequest(Samples.SCHEMA, 1, 201, 202, true)::writeTo);
     samples.add(
         "SnapshotRequest", new SnapshotRequest(Samples.SCHEMA, 1, 201, new byte[] {2})::writeTo);
     WireWriter page = new WireWriter();
