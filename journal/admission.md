@@ -65,7 +65,7 @@ What is known of the misses:
 Next: lower or remove the floor, now that `Throughput` guards the peak, and repeat `overload` with a generator on another machine.
 `add-nodes`, `index-build` and `index-loss` were not run.
 
-## A budget per round replaced the window
+## Only the loop's own CPU may reduce the window
 
 Everything above describes a window of active requests that followed the mean latency, with a target of 25 ms. It refused work that the nodes could do. On 30 machines a healthy
 write takes 45 ms, and an index node refused 16,000 reads a second with 1.8 of its 8 cores idle. Across an 80 ms round trip, mean latency was 310 to 433 ms against 126 to 183 ms in 0.3.0.
@@ -81,24 +81,31 @@ There were three causes:
 | Option | Verdict |
 |---|---|
 | A latency target that follows the unloaded latency | Not built: it needs an estimate per kind of request and per shard, and a dead peer still looks like overload |
-| The window, driven by the loop delay alone | Not built: a loop that other work saturates still falls to the least window, whose rate depends on the round trip |
-| **A number of starts per round of the loop** | Chosen. A loop with waiting requests never sleeps, so it cannot refuse work with an idle core. Longer rounds lower the rate by themselves. It needs no peer's signal and no lock, and three classes went away |
+| A number of starts per round of the loop, `6c66b2a9` | Removed again. It cannot refuse work with an idle core, and it passed the simulator. On processes it oscillated, see below |
+| **A window per loop that follows only that loop's delay, and only while its rounds fill 85% of the time** | Chosen. Late requests get the whole window, and only retries the smaller one. It needs no latency samples, no peer's signal and no lock |
 
 `OverloadTest` at four times its normal rate, with a stall of 100 ms in the second of these four seconds:
 
-| One-way delay | Mean latency at the normal rate, ms | Window: mean latency, ms; failed requests | Budget |
+| One-way delay | Mean latency at the normal rate, ms | By latency: mean latency, ms; failed requests | By own delay |
 |---|--:|---|---|
-| 1 ms | 8 | 20, 33, 18, 19; none | 20, 33, 19, 19; none |
-| 10 ms | 90 | 257, 314, 261, 221; 10,188 | 109, 110, 102, 102; none |
+| 1 ms | 8 | 20, 33, 18, 19; none | 20, 36, 19, 19; none |
+| 10 ms | 88 to 90 | 257, 314, 261, 221; 10,188 | 110, 128, 102, 104; none |
 
-At six times the normal rate the budget refuses under 1% of the requests, and 1,400 to 2,700 checks a second stay timely.
+With a target of 3 ms instead of 4, the stall made 138 requests fail at the delay of 1 ms. With 5 ms, a tenth fewer checks were timely at six times the normal rate.
+
+Six nodes of one core each, three of them dedicated index nodes, at 8,000 payments/s and then three times that. These are single runs on a machine that other jobs also loaded; the second had a target of 3 ms.
+
+| Admission | Successful checks; writes per second | Timely checks; writes | Median check; write, ms | Elections |
+|---|---|---|---|--:|
+| Starts per round | 23,400; 20,700 | 870; 20 | 163; 377 | 6 |
+| Window by own delay | 24,000; 20,000 | 23,700; 5,700 | 16; 35 | 0 |
 
 Wrong guesses:
 
-- That the budget should change only after a round that exhausted it. Rounds of 20 ms then stayed below the initial 128.
-- That a short budget is a sufficient sign of saturation. A node with more leaderships saturated first, the others counted it as slow, and six shards moved. A node now also counts as saturated from a smoothed delay of 2 ms. With 1 and 1.5 ms, merely busy nodes stopped reporting a paused one in `SlowNodeTest`.
-
-The simulator charges a refused request 40 to 80 µs, so at nine times the rate it only receives, whatever the budget. That says nothing about processes.
+- **That starts per round bound the length of a round.** A start is cheap, and its cost comes some hops later. While a loop waited for a peer's long round, its own rounds were short, so it started its whole backlog
+  and its budget grew to over 1,000. Rounds then took 100 to 250 ms. A window does not have that lag, because only an answer frees a slot. The simulator hid this, since it charges every message the same.
+- That shedding is a sufficient sign of saturation. A node with more leaderships saturated first, the others counted it as slow, and six shards moved. A node now also counts as saturated from a smoothed delay of 2 ms.
+  With 1 and 1.5 ms, merely busy nodes stopped reporting a paused one in `SlowNodeTest`.
 
 ## Slow nodes
 

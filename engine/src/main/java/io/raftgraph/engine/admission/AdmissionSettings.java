@@ -11,11 +11,11 @@ public final class AdmissionSettings {
       Setting.ofCount(
           "admission.max_active_requests",
           2048,
-          "Per event loop: unanswered reads that started in the last 200 ms, besides four times as many writes.");
+          "Per event loop: unanswered reads that started in the last 200 ms, besides four times as many writes. A saturated loop lowers it.");
   public static final Setting<Duration> TARGET_DELAY =
       Setting.ofDuration(
           "admission.target_delay",
-          "3ms",
+          "4ms",
           "How long work may wait for a saturated event loop, which queues or refuses further requests. A higher value gives more throughput.");
   public static final Setting<Duration> BULK_TARGET_DELAY =
       Setting.ofDuration(

@@ -8,10 +8,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * The live requests of one loop, and their retries.
  *
- * <p>A request starts when the round's {@link StartBudget} allows it and the window of active
- * requests has room. A burst is served in arrival order. Once requests become late, the recent ones
- * go first, by rank. Those that start have then hardly waited, and all nodes shed the requests of
- * the same operations. Confined to one loop.
+ * <p>Normally the {@link LiveWindow} is at its maximum, writes have an allowance of their own, and
+ * a burst is served in arrival order. In a reduced window reads and writes take turns. Once
+ * requests become late, the recent ones go first, by rank. Those that start have then hardly
+ * waited, and all nodes shed the requests of the same operations. Confined to one loop.
  */
 final class LiveLane {
   /** A request that has waited this long is probably late either way, and yields to newer ones. */
@@ -26,33 +26,26 @@ final class LiveLane {
   private static final long SHEDDING_MEMORY_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** Leaves room for all writes that arrive during a failover. */
-  private static final long WRITE_WINDOW_FACTOR = 4;
+  private static final long WRITE_ALLOWANCE_FACTOR = 4;
 
-  /** The turns while both wait. A kind that needs less leaves the rest. */
+  // The turns while several kinds of requests wait. A kind that needs less leaves the rest.
   private static final int READS_PER_WRITE = 3;
+  private static final int REQUESTS_PER_RETRY = 16;
 
-  private final StartBudget budget;
-  private final int window;
+  private final LiveWindow window;
   private final ActiveCount activeReads = new ActiveCount(ActiveCount.EPOCH_NS);
   private final ActiveCount activeWrites = new ActiveCount(ActiveCount.EPOCH_NS);
   private final RankedQueue reads = new RankedQueue();
   private final RankedQueue writes = new RankedQueue();
   private final ArrayDeque<ScheduledRequest> lateRequests = new ArrayDeque<>();
-
-  /**
-   * One starts per round, beside the budget. That is many on a loop with spare time, and too few to
-   * prolong an overload.
-   */
   private final ArrayDeque<ScheduledRequest> retries = new ArrayDeque<>();
-
   private final Consumer<ScheduledRequest> onWaitExceeded = this::deferLateRequest;
   private long nowNs;
   private long sheddingEndNs;
   private int readsSinceWrite;
-  private boolean hasStartedRetry;
+  private int startsSinceRetry;
 
-  LiveLane(StartBudget budget, int window) {
-    this.budget = budget;
+  LiveLane(LiveWindow window) {
     this.window = window;
   }
 
@@ -61,26 +54,20 @@ final class LiveLane {
     this.nowNs = nowNs;
   }
 
-  void endRound(long roundNs) {
-    budget.endRound(roundNs);
-    hasStartedRetry = false;
+  /** Returns whether the loop's saturation makes requests late. */
+  boolean isOverloaded() {
+    return window.isReduced() && nowNs < sheddingEndNs;
   }
 
   boolean hasQueuedRequest() {
     return !reads.isEmpty() || !writes.isEmpty() || !lateRequests.isEmpty() || !retries.isEmpty();
   }
 
-  /** Returns whether a queued request waits only for the next round. */
-  boolean needsNextRound() {
-    return selectQueue() != null || canStartFirst(lateRequests) || canStartFirst(retries);
-  }
-
   /** Makes {@code request} active, unless it has to be queued. */
   boolean tryActivate(ScheduledRequest request) {
     if (request.priority != RequestPriority.LIVE
         || !hasFreeSlot(request.isWrite)
-        || selectQueue() != null
-        || !budget.tryAcquireStart()) {
+        || selectQueue() != null) {
       return false;
     }
     activateRequest(request);
@@ -102,21 +89,16 @@ final class LiveLane {
     writes.removeOlderThan(nowNs - MAX_LIVE_WAIT_NS, onWaitExceeded);
     refuseExpiredRequests(lateRequests);
     refuseExpiredRequests(retries);
-    for (RankedQueue queue = selectQueue();
-        queue != null && budget.tryAcquireStart();
-        queue = selectQueue()) {
-      ScheduledRequest request =
-          nowNs < sheddingEndNs ? queue.removeHighestRank() : queue.removeOldest();
-      readsSinceWrite = request.isWrite ? 0 : Math.min(readsSinceWrite + 1, READS_PER_WRITE);
-      startRequest(request);
+    // Bounded, because a request that ends at once frees its slot.
+    for (int count = window.getSize(); count > 0; count--) {
+      ScheduledRequest request = removeNextRequest();
+      if (request == null) {
+        break;
+      }
+      activateRequest(request);
+      request.startQueued();
     }
-    while (canStartFirst(lateRequests) && budget.tryAcquireStart()) {
-      startRequest(lateRequests.remove());
-    }
-    if (!hasStartedRetry && canStartFirst(retries)) {
-      hasStartedRetry = true;
-      startRequest(retries.remove());
-    }
+    window.recordActiveCount(countActiveRequests());
   }
 
   /** Removes the queued request that matters least. Returns null if there is none. */
@@ -126,6 +108,25 @@ final class LiveLane {
     }
     RankedQueue queue = reads.isEmpty() ? writes : reads;
     return includesLive && !queue.isEmpty() ? queue.removeLowestRank() : null;
+  }
+
+  private @Nullable ScheduledRequest removeNextRequest() {
+    RankedQueue queue = selectQueue();
+    if (canStartFirst(retries)
+        && (startsSinceRetry >= REQUESTS_PER_RETRY
+            || (queue == null
+                && lateRequests.isEmpty()
+                && countActiveRequests() < window.getRetrySize()))) {
+      startsSinceRetry = -1;
+      return retries.remove();
+    }
+    if (queue == null) {
+      return canStartFirst(lateRequests) ? lateRequests.remove() : null;
+    }
+    ScheduledRequest request =
+        nowNs < sheddingEndNs ? queue.removeHighestRank() : queue.removeOldest();
+    readsSinceWrite = request.isWrite ? 0 : Math.min(readsSinceWrite + 1, READS_PER_WRITE);
+    return request;
   }
 
   /** Returns the queue whose turn it is, or null if no recent request has a free slot. */
@@ -144,18 +145,22 @@ final class LiveLane {
   }
 
   private boolean hasFreeSlot(boolean isWrite) {
+    if (window.isReduced()) {
+      return countActiveRequests() < window.getSize();
+    }
     return isWrite
-        ? activeWrites.getCount(nowNs) < WRITE_WINDOW_FACTOR * window
-        : activeReads.getCount(nowNs) < window;
+        ? activeWrites.getCount(nowNs) < WRITE_ALLOWANCE_FACTOR * window.getMaxSize()
+        : activeReads.getCount(nowNs) < window.getMaxSize();
   }
 
-  private void startRequest(ScheduledRequest request) {
-    activateRequest(request);
-    request.startQueued();
+  private int countActiveRequests() {
+    return activeReads.getCount(nowNs) + activeWrites.getCount(nowNs);
   }
 
   private void activateRequest(ScheduledRequest request) {
     (request.isWrite ? activeWrites : activeReads).addRequest(request, nowNs);
+    startsSinceRetry = Math.min(startsSinceRetry + 1, REQUESTS_PER_RETRY);
+    window.recordActiveCount(countActiveRequests());
   }
 
   private void deferLateRequest(ScheduledRequest request) {

@@ -23,7 +23,7 @@ public final class RequestScheduler {
 
   private final EngineLoop loop;
   private final ClusterLoad load;
-  private final StartBudget budget;
+  private final LiveWindow liveWindow;
   private final LiveLane liveLane;
   private final BulkLane bulkLane;
 
@@ -31,7 +31,6 @@ public final class RequestScheduler {
   private final Runnable drainTask = this::drainQueues;
   private final Runnable pollTask = this::onPollTimer;
 
-  private long roundCount;
   private long nextUpdateNs;
   private boolean hasLiveRequestInPeriod;
   private boolean isDrainRequested;
@@ -43,18 +42,18 @@ public final class RequestScheduler {
     this.load = loop.getNode().getLoad();
     Settings settings = loop.getSettings();
     int window = settings.get(AdmissionSettings.MAX_ACTIVE_REQUESTS);
-    budget = new StartBudget(settings.get(AdmissionSettings.TARGET_DELAY).toNanos());
-    liveLane = new LiveLane(budget, window);
+    liveWindow = new LiveWindow(settings.get(AdmissionSettings.TARGET_DELAY).toNanos(), window);
+    liveLane = new LiveLane(liveWindow);
     bulkLane =
         new BulkLane(
             AdmissionSettings.getBulkTargetDelayNs(settings),
             Math.ceilDiv(window, BULK_WINDOW_DIVISOR));
     String loopTag = Integer.toString(loop.getIndex());
-    Gauge.builder("raftgraph.admission.budget", budget::getSize)
-        .tag("loop", loopTag)
+    Gauge.builder("raftgraph.admission.window", liveWindow::getSize)
+        .tags("loop", loopTag, "priority", "live")
         .register(loop.getMeterRegistry());
-    Gauge.builder("raftgraph.admission.bulk.window", bulkLane::getWindow)
-        .tag("loop", loopTag)
+    Gauge.builder("raftgraph.admission.window", bulkLane::getWindow)
+        .tags("loop", loopTag, "priority", "bulk")
         .register(loop.getMeterRegistry());
   }
 
@@ -126,17 +125,14 @@ public final class RequestScheduler {
   private void updateWindows() {
     long nowNs = loop.getNowNs();
     liveLane.setTime(nowNs);
-    if (roundCount != loop.getRoundCount()) {
-      roundCount = loop.getRoundCount();
-      liveLane.endRound(loop.getLastRoundNs());
-    }
     if (nowNs < nextUpdateNs) {
       return;
     }
     nextUpdateNs = (nowNs / ClusterLoad.PERIOD_NS + 1) * ClusterLoad.PERIOD_NS;
     hasLiveRequestInPeriod = false;
+    liveWindow.endPeriod(loop.getSaturatedDelayNs());
     bulkLane.updateWindow(nowNs, load.getDelayNs(nowNs), load.hasLiveTraffic(nowNs));
-    if (budget.isOverloaded() || bulkLane.isRunningUnthrottled(nowNs)) {
+    if (liveLane.isOverloaded() || bulkLane.isRunningUnthrottled(nowNs)) {
       load.recordOverload(nowNs);
     }
   }
@@ -158,7 +154,7 @@ public final class RequestScheduler {
     liveLane.startRequests();
     bulkLane.startRequests(loop.getNowNs());
     // A request that ended at once lets the next one start, after the sockets were polled.
-    isDrainRequested = liveLane.needsNextRound() || (hasFreedSlot && hasQueuedRequest());
+    isDrainRequested = hasFreedSlot && hasQueuedRequest();
     if (isDrainRequested) {
       loop.runNextCycle(drainTask);
     }

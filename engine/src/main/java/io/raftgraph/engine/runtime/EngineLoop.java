@@ -385,13 +385,9 @@ public final class EngineLoop implements Executor {
     }
   }
 
-  /** Returns the number of {@linkplain LoopDelay rounds} that have ended. */
-  public long getRoundCount() {
-    return delay.getRoundCount();
-  }
-
-  public long getLastRoundNs() {
-    return delay.getLastRoundNs();
+  /** Returns the recent {@link LoopDelay} of this loop, or 0 if it had time to spare. */
+  public long getSaturatedDelayNs() {
+    return delay.getSaturatedDelayNs(nowNs);
   }
 
   private void queueRoundEnd() {

@@ -21,10 +21,13 @@ final class LoopDelay {
   private static final long MAX_SAMPLE_AGE_NS = 4 * PERIOD_NS;
   private static final long NO_ROUND = -1;
 
+  /** Of wall time, so it includes the time that other processes take. It excludes the poll. */
+  private static final double MIN_SATURATED_SHARE = 0.85;
+
   private long roundStartNs = NO_ROUND;
   private double weightedSum;
-  private long roundCount;
-  private long lastRoundNs;
+  private long busyNs;
+  private boolean isSaturated;
   private volatile long periodStartNs;
   private volatile long delayNs;
 
@@ -39,13 +42,14 @@ final class LoopDelay {
     long roundNs = roundStartNs == NO_ROUND ? 0 : nowNs - roundStartNs;
     roundStartNs = NO_ROUND;
     weightedSum += (double) roundNs * Math.min(roundNs, MAX_ROUND_NS);
-    roundCount++;
-    lastRoundNs = roundNs;
+    busyNs += roundNs;
     long elapsedNs = nowNs - periodStartNs;
     if (elapsedNs >= PERIOD_NS) {
       delayNs = (long) (weightedSum / elapsedNs);
       periodStartNs = nowNs;
+      isSaturated = busyNs >= MIN_SATURATED_SHARE * elapsedNs;
       weightedSum = 0;
+      busyNs = 0;
     }
   }
 
@@ -54,11 +58,11 @@ final class LoopDelay {
     return nowNs - periodStartNs > MAX_SAMPLE_AGE_NS ? 0 : delayNs;
   }
 
-  long getRoundCount() {
-    return roundCount;
-  }
-
-  long getLastRoundNs() {
-    return lastRoundNs;
+  /** Like {@link #getDelayNs}, but 0 if the loop had time to spare. */
+  long getSaturatedDelayNs(long nowNs) {
+    if (roundStartNs != NO_ROUND && nowNs - roundStartNs > PERIOD_NS) {
+      return MAX_ROUND_NS;
+    }
+    return isSaturated ? getDelayNs(nowNs) : 0;
   }
 }

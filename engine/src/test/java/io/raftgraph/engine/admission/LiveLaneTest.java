@@ -2,10 +2,10 @@ package io.raftgraph.engine.admission;
 
 import static io.raftgraph.engine.admission.RequestPriority.DEFERRED;
 import static io.raftgraph.engine.admission.RequestPriority.LIVE;
-import static io.raftgraph.engine.admission.StartBudget.INITIAL_SIZE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.raftgraph.engine.runtime.ClusterLoad;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -15,111 +15,99 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class LiveLaneTest {
   private static final long MILLISECOND_NS = 1_000_000;
-  private static final long TARGET_NS = 3 * MILLISECOND_NS;
-  private static final int WINDOW = 1000;
+  private static final int MAX_WINDOW = 100;
 
-  private final StartBudget budget = new StartBudget(TARGET_NS);
-  private final LiveLane lane = new LiveLane(budget, WINDOW);
+  private final LiveWindow window = new LiveWindow(3 * MILLISECOND_NS, MAX_WINDOW);
+  private final LiveLane lane = new LiveLane(window);
   private final List<FakeRequest> activeRequests = new ArrayList<>();
   private long nowNs;
 
   @Test
-  void burstIsServedInArrivalOrderInTheNextRound() {
-    submitReads(INITIAL_SIZE);
+  void burstIsServedInArrivalOrderAndWritesBypassIt() {
+    submitReads(MAX_WINDOW);
     FakeRequest first = submitRequest(LIVE, 1, false);
     advanceTime(1);
     FakeRequest second = submitRequest(LIVE, 63, false);
-    assertThat(activeRequests).hasSize(INITIAL_SIZE);
-    assertThat(lane.needsNextRound()).isTrue();
+    FakeRequest write = submitRequest(LIVE, 1, true);
+    assertThat(activeRequests).contains(write).doesNotContain(first, second);
 
-    endRound(TARGET_NS);
+    finishRequests();
+    lane.startRequests();
 
-    assertThat(activeRequests).endsWith(first, second);
-    assertThat(budget.isOverloaded()).isFalse();
-  }
-
-  @Test
-  void fullWindowOfReadsDelaysNoWriteAndIsNoOverload() {
-    for (int round = 0; round < 80; round++) {
-      submitReads(WINDOW / 20);
-      endRound(MILLISECOND_NS);
-    }
-
-    assertThat(activeRequests).hasSize(WINDOW);
-    assertThat(activeRequests).contains(submitRequest(LIVE, 1, true));
-    assertThat(lane.needsNextRound()).isFalse();
-    assertThat(budget.getSize()).isEqualTo(INITIAL_SIZE);
+    assertThat(activeRequests).containsExactly(first, second);
   }
 
   @Test
   void stalledRequestsLeaveTheWindow() {
-    for (int round = 0; round < 10; round++) {
-      submitReads(WINDOW / 10);
-      endRound(MILLISECOND_NS);
-    }
+    submitReads(MAX_WINDOW);
     advanceTime(2 * ActiveCount.EPOCH_NS);
 
     assertThat(activeRequests).contains(submitRequest(LIVE, 1, false));
   }
 
   @ParameterizedTest
-  @CsvSource({"5, 550, 650", "100, 28, 36", "1000, 8, 8"})
-  void budgetOfASaturatedLoopFollowsTheCostOfARequest(int costUs, int minSize, int maxSize) {
-    for (int round = 0; round < 100; round++) {
-      submitReads(WINDOW);
-      long roundNs = activeRequests.size() * 1000L * costUs;
-      finishRequests();
-      endRound(roundNs);
-    }
+  @CsvSource({"20, 0", "20, 2", "3, 8"})
+  void windowStaysUnlessTheLoopIsSaturatedForLong(int periodCount, int delayMs) {
+    runPeriods(periodCount, delayMs);
 
-    assertThat(budget.getSize()).isBetween(minSize, maxSize);
-    assertThat(budget.isOverloaded()).isTrue();
+    assertThat(window.getSize()).isEqualTo(MAX_WINDOW);
   }
 
   @Test
-  void budgetReturnsWithinMillisecondsAfterPausesOfTheLoop() {
-    for (int round = 0; round < 100; round++) {
-      endRound(10 * TARGET_NS);
-    }
-    assertThat(budget.isOverloaded()).isFalse();
+  void windowShrinksInAnOverloadAndReturnsAfterIt() {
+    runPeriods(40, 8);
+    assertThat(window.getSize()).isEqualTo(LiveWindow.MIN_SIZE);
 
-    submitReads(WINDOW);
-    for (int round = 0; round < 15; round++) {
-      endRound(TARGET_NS / 10);
-    }
-
-    assertThat(activeRequests).hasSize(WINDOW);
+    runPeriods(6, 0);
+    assertThat(window.getSize()).isEqualTo(MAX_WINDOW);
   }
 
   @Test
-  void overloadedLaneStartsTheHighestRanksOfReadsAndWritesAndOneRetry() {
-    submitReads(INITIAL_SIZE + 1);
-    advanceTime(LiveLane.MAX_LIVE_WAIT_NS);
-    finishRequests();
-    for (int index = 0; index < 63 * 4; index++) {
-      submitRequest(LIVE, 1 + index % 63, false);
-      submitRequest(LIVE, 1 + index % 63, true);
+  void overloadedLaneStartsTheHighestRanksOfReadsAndWritesAndSomeRetries() {
+    runPeriods(40, 8);
+    submitReads(window.getSize() + 1);
+    advanceTime(LiveLane.MAX_LIVE_WAIT_NS + 1);
+    for (int rank = 1; rank <= 63; rank++) {
+      submitRequest(LIVE, rank, false);
+      submitRequest(LIVE, rank, true);
       submitRequest(DEFERRED, 63, false);
     }
+    finishRequests();
 
-    endRound(TARGET_NS);
+    lane.startRequests();
 
-    assertThat(activeRequests).hasSize(budget.getSize() + 1).allMatch(request -> request.rank > 35);
-    assertThat(activeRequests).filteredOn(request -> request.isWrite).hasSize(budget.getSize() / 4);
-    assertThat(activeRequests).filteredOn(request -> request.priority == DEFERRED).hasSize(1);
+    assertThat(lane.isOverloaded()).isTrue();
+    assertThat(activeRequests).hasSize(window.getSize()).allMatch(request -> request.rank > 35);
+    assertThat(activeRequests).filteredOn(request -> request.isWrite).hasSizeBetween(7, 8);
+    assertThat(activeRequests).filteredOn(request -> request.priority == DEFERRED).hasSize(2);
   }
 
   @Test
-  void lateRequestsYieldToNewOnesAndGetTheRestOfTheBudget() {
-    submitReads(INITIAL_SIZE);
-    List<FakeRequest> lateRequests = submitReads(2);
-    advanceTime(LiveLane.MAX_LIVE_WAIT_NS);
+  void lateRequestsYieldToNewOnesAndThenGetTheWholeWindow() {
+    runPeriods(40, 2);
+    submitReads(MAX_WINDOW);
+    submitReads(MAX_WINDOW);
+    advanceTime(LiveLane.MAX_LIVE_WAIT_NS + 1);
     FakeRequest recent = submitRequest(LIVE, 1, false);
     finishRequests();
 
-    endRound(TARGET_NS);
+    lane.startRequests();
 
-    assertThat(activeRequests).containsExactly(recent, lateRequests.get(0), lateRequests.get(1));
+    assertThat(activeRequests).startsWith(recent).hasSize(MAX_WINDOW);
+    assertThat(lane.isOverloaded()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 100", "2, 16"})
+  void retriesUseOnlySpareCapacity(int delayMs, int expectedCount) {
+    runPeriods(40, delayMs);
+    for (int count = 0; count < MAX_WINDOW; count++) {
+      submitRequest(DEFERRED, 1, false);
+    }
+
+    lane.startRequests();
+
+    assertThat(activeRequests).hasSize(expectedCount);
   }
 
   @Test
@@ -130,16 +118,20 @@ class LiveLaneTest {
             .toList();
     assertThat(requests).filteredOn(request -> request.isRefused).hasSize(10);
 
-    endRound(LiveLane.MAX_DEFERRED_WAIT_NS + 1);
+    advanceTime(LiveLane.MAX_DEFERRED_WAIT_NS + 1);
+    lane.startRequests();
 
     assertThat(requests).allMatch(request -> request.isRefused);
     assertThat(lane.hasQueuedRequest()).isFalse();
   }
 
-  private void endRound(long roundNs) {
-    advanceTime(roundNs);
-    lane.endRound(roundNs);
-    lane.startRequests();
+  private void runPeriods(int periodCount, int saturatedDelayMs) {
+    for (int period = 0; period < periodCount; period++) {
+      submitReads(window.getSize());
+      advanceTime(ClusterLoad.PERIOD_NS);
+      finishRequests();
+      window.endPeriod(saturatedDelayMs * MILLISECOND_NS);
+    }
   }
 
   @CanIgnoreReturnValue

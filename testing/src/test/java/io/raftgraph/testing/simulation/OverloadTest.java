@@ -70,9 +70,7 @@ class OverloadTest {
         assertThat(normal.timelyWriteCount).isGreaterThan(NORMAL_RATE * 98 / 100);
       }
       for (Outcomes overload : overloads) {
-        assertThat(overload.errors)
-            .isSubsetOf(ErrorCode.OVERLOADED)
-            .hasSizeLessThan(2 * NORMAL_RATE);
+        assertThat(overload.errors).containsOnly(ErrorCode.OVERLOADED);
         assertThat(overload.pendingCount).isZero();
         assertThat(overload.timelyCheckCount).isGreaterThan(NORMAL_RATE * 8 / 10);
         assertThat(overload.timelyWriteCount).isGreaterThan(NORMAL_RATE * 8 / 10);
