@@ -99,6 +99,23 @@ final class AnchorOperators {
             : createEdgeCheck(lookUp.slot()));
   }
 
+  static RowOperator createEdgeKeyLookUp(Step.LookUpEdgeKey lookUp, Evaluator keys) {
+    RowOperator candidates =
+        RowOperators.createPerRow(
+            (row, execution, downstream) -> {
+              for (String key : getDistinctStrings(keys.evaluate(row.slots(), execution))) {
+                EdgeId id =
+                    new EdgeId(
+                        (VertexId) row.slots()[lookUp.sourceSlot()],
+                        lookUp.label(),
+                        (VertexId) row.slots()[lookUp.targetSlot()],
+                        key);
+                downstream.accept(row.copyWith(lookUp.slot(), new Edge(id, 0, Map.of(), 0)));
+              }
+            });
+    return chain(candidates, createEdgeCheck(lookUp.slot()));
+  }
+
   private static RowOperator createVertexCheck(int slot) {
     return chain(
         RowOperators.createPrefetch(List.of(slot), PropertySelection.ALL),

@@ -1,14 +1,9 @@
 package io.raftgraph.cypher.execution;
 
-import static io.raftgraph.cypher.value.Null.NULL;
-
-import io.raftgraph.cypher.error.CypherException;
-import io.raftgraph.cypher.error.ErrorKind;
 import io.raftgraph.cypher.graph.Condition;
 import io.raftgraph.cypher.plan.PropertyPredicate;
 import io.raftgraph.cypher.transaction.StorableValues;
 import io.raftgraph.cypher.value.Values;
-import java.time.DateTimeException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -35,16 +30,7 @@ record PushedPredicate(PropertyPredicate predicate, Evaluator value, Evaluator o
 
   /** Returns null after an error, which {@code original} raises again if an element reaches it. */
   Object evaluateValue(Row row, Execution execution) {
-    try {
-      return value.evaluate(row.slots(), execution);
-    } catch (ArithmeticException | DateTimeException _) {
-      return NULL;
-    } catch (CypherException e) {
-      if (e.getKind() != ErrorKind.TYPE_ERROR && e.getKind() != ErrorKind.ARGUMENT_ERROR) {
-        throw e;
-      }
-      return NULL;
-    }
+    return value.evaluateOrNull(row.slots(), execution);
   }
 
   /**

@@ -29,6 +29,8 @@ final class StepCompiler {
           AnchorOperators.createKeyLookUp(lookUp, terms.compile(lookUp.keys()));
       case Step.LookUpElementIds lookUp ->
           AnchorOperators.createElementIdLookUp(lookUp, terms.compile(lookUp.elementIds()));
+      case Step.LookUpEdgeKey lookUp ->
+          AnchorOperators.createEdgeKeyLookUp(lookUp, terms.compile(lookUp.keys()));
       case Step.RequireVertex require ->
           RowOperators.createFilter(
               List.of(
@@ -55,14 +57,9 @@ final class StepCompiler {
           SubqueryOperators.createEvaluation(evaluate.subquery(), compile(evaluate.steps()));
       case Step.Union union ->
           SubqueryOperators.createUnion(union.branches().stream().map(this::compile).toList());
-      case Step.Write write -> WriteOperators.createWrite(write.clauses(), terms);
-      case Step.Merge merge ->
-          WriteOperators.createMerge(compile(merge.match()), merge.merge(), terms);
-      case Step.CallWriting call ->
-          WriteOperators.createCall(
-              compile(call.steps()),
-              call.returnsRows(),
-              call.batchSize() == null ? null : terms.compile(call.batchSize()));
+      case Step.Write write -> WriteOperators.createWrite(write, terms);
+      case Step.Merge merge -> WriteOperators.createMerge(compile(merge.match()), merge, terms);
+      case Step.CallWriting call -> WriteOperators.createCall(compile(call.steps()), call, terms);
     };
   }
 }

@@ -5,6 +5,7 @@ import static io.raftgraph.cypher.value.Null.NULL;
 import io.raftgraph.cypher.error.CypherException;
 import io.raftgraph.cypher.error.ErrorKind;
 import io.raftgraph.cypher.graph.DataMapping;
+import io.raftgraph.cypher.plan.Step;
 import io.raftgraph.cypher.semantic.BoundClause;
 import io.raftgraph.cypher.semantic.Update;
 import io.raftgraph.cypher.transaction.GraphWriter;
@@ -17,7 +18,6 @@ import io.raftgraph.cypher.value.VertexId;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The operators that write. Each holds all its input before it writes, and all its output until it
@@ -35,11 +35,13 @@ final class WriteOperators {
 
   private WriteOperators() {}
 
-  static RowOperator createWrite(List<List<Update>> clauses, TermCompiler terms) {
+  static RowOperator createWrite(Step.Write write, TermCompiler terms) {
+    KeyPrefetcher prefetcher = new KeyPrefetcher(write, terms);
     List<Action> actions =
-        clauses.stream().map(updates -> compileUpdates(updates, false, terms)).toList();
+        write.clauses().stream().map(updates -> compileUpdates(updates, false, terms)).toList();
     return createEager(
         (input, output, execution) -> {
+          prefetcher.prefetchVertices(input, execution);
           for (Action action : actions) {
             for (Row row : input) {
               action.apply(row.slots(), execution);
@@ -50,12 +52,15 @@ final class WriteOperators {
   }
 
   /** Each row's match sees what the rows before it have created. */
-  static RowOperator createMerge(Pipeline match, BoundClause.Merge merge, TermCompiler terms) {
+  static RowOperator createMerge(Pipeline match, Step.Merge step, TermCompiler terms) {
+    BoundClause.Merge merge = step.merge();
+    KeyPrefetcher prefetcher = new KeyPrefetcher(step, terms);
     Action creation = compileUpdates(merge.creation(), true, terms);
     Action onCreate = compileUpdates(merge.onCreate(), false, terms);
     Action onMatch = compileUpdates(merge.onMatch(), false, terms);
     return createEager(
         (input, output, execution) -> {
+          prefetcher.prefetchVertices(input, execution);
           for (Row row : input) {
             int firstIndex = output.getRows().size();
             match.run(
@@ -71,9 +76,11 @@ final class WriteOperators {
         });
   }
 
-  /** With {@code batchSize}, it commits after that many rows each, and after the last. */
-  static RowOperator createCall(
-      Pipeline pipeline, boolean returnsRows, @Nullable Evaluator batchSize) {
+  /** With a batch size, it commits after that many rows each, and after the last. */
+  static RowOperator createCall(Pipeline pipeline, Step.CallWriting call, TermCompiler terms) {
+    boolean returnsRows = call.returnsRows();
+    Evaluator batchSize = call.batchSize() == null ? null : terms.compile(call.batchSize());
+    KeyPrefetcher prefetcher = new KeyPrefetcher(call, terms);
     return createEager(
         (input, output, execution) -> {
           int rowsPerBatch =
@@ -82,6 +89,7 @@ final class WriteOperators {
                   : toBatchSize(batchSize.evaluate(input.getFirst().slots(), execution));
           for (int start = 0; start < input.size(); start += rowsPerBatch) {
             List<Row> batch = input.subList(start, Math.min(input.size(), start + rowsPerBatch));
+            prefetcher.prefetchVertices(batch, execution);
             for (Row row : batch) {
               pipeline.run(
                   execution,

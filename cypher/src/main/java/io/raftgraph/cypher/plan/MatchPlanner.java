@@ -9,6 +9,7 @@ import io.raftgraph.cypher.graph.Condition;
 import io.raftgraph.cypher.graph.DataMapping;
 import io.raftgraph.cypher.semantic.BoundClause;
 import io.raftgraph.cypher.semantic.Term;
+import io.raftgraph.cypher.value.Direction;
 import io.raftgraph.cypher.value.ValueType;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -196,6 +197,9 @@ final class MatchPlanner {
         && planKeyLookUp(to.slot())) {
       return;
     }
+    if (to.bound() && context.allowsPushdown() && planEdgeKeyLookUp(segment)) {
+      return;
+    }
     List<Integer> otherEdgeSlots =
         matchedLinks.stream()
             .filter(
@@ -222,6 +226,33 @@ final class MatchPlanner {
     boundSlots.set(segment.leftSlot());
     boundSlots.set(link.slot());
     boundSlots.set(segment.rightSlot());
+  }
+
+  /** Binds the segment's edge if its whole identity is known. Both of its ends must be bound. */
+  private boolean planEdgeKeyLookUp(Segment segment) {
+    BoundClause.Link link = segment.link();
+    if (boundSlots.get(link.slot())
+        || link.hops() != null
+        || link.direction() == Direction.BOTH
+        || link.labels().size() != 1
+        || !hasSingleKey(link.slot())) {
+      return false;
+    }
+    Term keys =
+        requireNonNull(
+            predicates.findCandidates(
+                new Term.Property(new Term.Slot(link.slot()), DataMapping.KEY)));
+    boolean isOut = link.direction() == Direction.OUT;
+    pipeline.prepare(List.of(keys));
+    pipeline.add(
+        new Step.LookUpEdgeKey(
+            link.slot(),
+            isOut ? segment.leftSlot() : segment.rightSlot(),
+            link.labels().iterator().next(),
+            isOut ? segment.rightSlot() : segment.leftSlot(),
+            keys));
+    boundSlots.set(link.slot());
+    return true;
   }
 
   private boolean hasSingleKey(int slot) {

@@ -63,6 +63,7 @@ public final class PlanPrinter {
           describeVertex(lookUp.slot(), lookUp.labels())
               + (lookUp.verify() ? "" : " without a read");
       case Step.LookUpElementIds lookUp -> getName(lookUp.slot());
+      case Step.LookUpEdgeKey lookUp -> getName(lookUp.slot()) + ":" + lookUp.label();
       case Step.RequireVertex require -> getName(require.slot());
       case Step.Expand expand ->
           describeHop(

@@ -30,6 +30,10 @@ public sealed interface Step {
 
   record LookUpElementIds(int slot, ValueType type, Term elementIds) implements Step {}
 
+  /** Binds the edge between two bound vertices, without reading the source's other edges. */
+  record LookUpEdgeKey(int slot, int sourceSlot, String label, int targetSlot, Term keys)
+      implements Step {}
+
   /** Drops a row unless an earlier clause has bound {@code slot} to a vertex that still exists. */
   record RequireVertex(int slot) implements Step {}
 

@@ -58,6 +58,9 @@ public final class GraphReader {
   private final Budget budget;
   private boolean sawHiddenProperty;
 
+  /** {@code MERGE} looks for an edge, and then again when it creates that edge. */
+  private @Nullable EdgeId lastMissingEdge;
+
   GraphReader(
       Graph graph, WriteBuffer buffer, VertexCache cache, CommittedBatches batches, Budget budget) {
     this.batches = batches;
@@ -148,13 +151,17 @@ public final class GraphReader {
       Edge written = buffer.findEdge(id);
       if (written != null) {
         found.put(id, written);
-      } else if (!buffer.isDeleted(id)) {
+      } else if (!buffer.isDeleted(id)
+          && !id.equals(lastMissingEdge)
+          && !buffer.isNew(id.source())
+          && !buffer.isNew(id.target())) {
         unwritten.add(id);
       }
     }
     if (!unwritten.isEmpty()) {
       budget.checkDeadline();
       graph.getEdges(unwritten, budget).forEach(edge -> found.put(edge.id(), edge));
+      lastMissingEdge = found.containsKey(unwritten.getLast()) ? null : unwritten.getLast();
     }
     return found;
   }
@@ -242,6 +249,7 @@ public final class GraphReader {
 
   void clearCache() {
     cache.clear();
+    lastMissingEdge = null;
   }
 
   public void requireNotDeleted(VertexId id) {

@@ -132,6 +132,12 @@ final class WriteBuffer {
         || isDetached(id.target());
   }
 
+  /** Returns whether this transaction has created the vertex, which so had no stored edges. */
+  boolean isNew(VertexId id) {
+    VertexChange change = vertices.isEmpty() ? null : vertices.get(id);
+    return change != null && change.storedVersion == 0;
+  }
+
   private boolean isDetached(VertexId id) {
     VertexChange change = vertices.get(id);
     return change != null && change.detached;

@@ -151,6 +151,8 @@ final class StatementRun {
     } finally {
       service.countRunning(1);
     }
+    // A stopping node has not waited for this statement, so it might exit during the commit.
+    service.checkNotStopping();
   }
 
   /** Must be called exactly once. {@code errorKind} is null after a success. */

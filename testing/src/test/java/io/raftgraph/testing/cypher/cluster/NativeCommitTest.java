@@ -6,12 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.raftgraph.cypher.error.CypherException;
 import io.raftgraph.cypher.error.ErrorKind;
 import io.raftgraph.cypher.transaction.Transaction;
+import io.raftgraph.protocol.v1.GetRequest;
+import io.raftgraph.protocol.v1.TraverseRequest;
 import io.raftgraph.protocol.v1.WriteRequest;
 import io.raftgraph.testing.cypher.fake.ClusterStore;
 import io.raftgraph.testing.cypher.fake.TestDatabase;
 import io.raftgraph.testing.simulation.BlockingCluster;
 import io.raftgraph.testing.simulation.SimulatedApi;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
@@ -128,6 +131,24 @@ class NativeCommitTest {
         .extracting("verticesDeleted", "edgesDeleted")
         .containsExactly(1L, 1L);
     assertThat(store.getAllVertices()).hasSize(6);
+  }
+
+  @Test
+  void mergeOfManyRowsReadsVerticesInBatchesAndAnEdgeByItsKey() {
+    String statement =
+        "UNWIND range(1, 100) AS i CALL (i) { MERGE (a:n {key: 'a'}) MERGE (b:n {key: 'b' + i}) MERGE (a)-[:e {key: 'k'}]->(b) } IN TRANSACTIONS";
+    List<Integer> batchSizes = new ArrayList<>();
+    store.api.setBeforeBatch(
+        requests -> {
+          assertThat(requests).noneMatch(TraverseRequest.class::isInstance);
+          if (requests.getFirst() instanceof GetRequest) {
+            batchSizes.add(requests.size());
+          }
+        });
+
+    assertThat(database.run(statement).summary().counters().edgesCreated()).isEqualTo(100);
+    assertThat(batchSizes).containsExactly(64, 37);
+    assertThat(database.run(statement).summary().counters().edgesCreated()).isZero();
   }
 
   @Test

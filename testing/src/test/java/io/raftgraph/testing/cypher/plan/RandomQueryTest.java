@@ -138,6 +138,14 @@ class RandomQueryTest {
                 + limit,
             anchor + hop + " RETURN 1 " + limit,
             anchor
+                + chooseLink("f", "")
+                + choose("(b), ", "(b) MATCH ")
+                + "(a)"
+                + choose("-[e:#]->", "<-[e:#]-").replace("#", choose("s", "t"))
+                + "(b) WHERE e.key = "
+                + choose("f.key", "'e1'", "'e3'", "'new'", "a.x")
+                + " RETURN a.key, f.key, e.x, e.timestamp_ms",
+            anchor
                 + "CALL (a) { MATCH (a)"
                 + hop
                 + " RETURN e ORDER BY e.timestamp_ms DESC, e.key DESC "
