@@ -97,13 +97,16 @@ public final class Budget {
 
   /** Counts an operation whose cost may grow with the size of {@code operand}. */
   public void countOperand(Object operand) {
-    countSteps(
-        switch (operand) {
-          case Long _ -> 1;
-          case String text -> 1 + text.length() / CHARACTERS_PER_STEP;
-          case List<?> _, Map<?, ?> _ -> STEPS_PER_CHECK;
-          default -> 1;
-        });
+    switch (operand) {
+      case Long _ -> countSteps(1);
+      case String text -> countSteps(1 + text.length() / CHARACTERS_PER_STEP);
+      case List<?> _, Map<?, ?> _ -> {
+        // Its size with all nested values is unknown, so only the clock bounds the operation.
+        totalStepCount++;
+        checkDeadline();
+      }
+      default -> countSteps(1);
+    }
   }
 
   /** Throws if the statement is cancelled or has timed out. */
@@ -144,7 +147,7 @@ public final class Budget {
     return limits.maxEdgesExamined() - edgesExamined;
   }
 
-  /** Returns the work so far. A step takes in the order of 100 ns. */
+  /** Returns the work so far. Most steps take in the order of 100 ns. */
   public long getStepCount() {
     return totalStepCount;
   }

@@ -40,10 +40,11 @@ final class KeyPrefetcher {
 
   private void addUpdate(Update update, TermCompiler terms) {
     if (update instanceof Update.CreateVertex create
-        && create.properties() instanceof Term.MapOf map
-        && map.entries().get(DataMapping.KEY) instanceof Term key
-        && key.isDeterministic()) {
-      candidates.add(new Candidates(Set.of(create.label()), terms.compile(key)));
+        && create.properties() instanceof Term.MapOf map) {
+      Term key = map.entries().get(DataMapping.KEY);
+      if (key != null && key.isDeterministic()) {
+        candidates.add(new Candidates(Set.of(create.label()), terms.compile(key)));
+      }
     }
   }
 

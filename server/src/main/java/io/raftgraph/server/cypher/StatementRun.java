@@ -31,6 +31,9 @@ final class StatementRun {
    */
   private static final long MAX_SHORT_STEPS = 100_000;
 
+  /** A statement is also long after this time, because a step on a large list counts as one. */
+  private static final long MAX_SHORT_TIME_NS = TimeUnit.MILLISECONDS.toNanos(250);
+
   /** Listing costs two tasks on a loop, so younger statements show only as their native reads. */
   private static final long LISTING_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(20);
 
@@ -50,7 +53,7 @@ final class StatementRun {
 
   private @Nullable TrackedStatement listing;
   private @Nullable SharedRound sharedRound;
-  private boolean isUnanchored;
+  private boolean isMarkedLong;
   private long peakBytes;
 
   /** The time spent waiting for the client, which the budget's clock leaves out. */
@@ -86,7 +89,7 @@ final class StatementRun {
 
   /** Makes the statement long from its start. */
   void markUnanchored() {
-    isUnanchored = true;
+    isMarkedLong = true;
   }
 
   /**
@@ -172,12 +175,14 @@ final class StatementRun {
   }
 
   private boolean isLong() {
-    return isUnanchored || budget.getStepCount() > MAX_SHORT_STEPS;
+    return isMarkedLong || budget.getStepCount() > MAX_SHORT_STEPS;
   }
 
   private void onTimeSliceEnd() {
     reserveMemory(peakBytes);
-    if (System.nanoTime() - startNs > LISTING_DELAY_NS) {
+    long ageNs = System.nanoTime() - startNs;
+    isMarkedLong |= ageNs - pausedNs > MAX_SHORT_TIME_NS;
+    if (ageNs > LISTING_DELAY_NS) {
       updateListing();
     }
     if (isLong()) {

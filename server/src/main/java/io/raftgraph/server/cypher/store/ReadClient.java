@@ -20,7 +20,7 @@ final class ReadClient {
   private static final int MAX_BATCH_SIZE = 64;
 
   /** What a request adds to {@link Budget#getStepCount}. */
-  private static final int STEPS_PER_REQUEST = 200;
+  private static final int STEPS_PER_REQUEST = 100;
 
   private static final int MAX_NAMED_PROPERTIES = 16;
 
