@@ -66,7 +66,8 @@ final class ResultStreams {
     try {
       result.summary = statement.apply(result);
     } catch (CypherException e) {
-      throw result.failure != null ? result.failure : e;
+      // Any other kind says more, such as that earlier batches were applied.
+      throw result.failure != null && e.getKind() == ErrorKind.CANCELLED ? result.failure : e;
     }
     result.answerRun();
     serveFetch();

@@ -287,6 +287,15 @@ class BoltSessionTest {
   }
 
   @Test
+  void exhaustedPoolDoesNotHideAppliedBatches() throws IOException {
+    poolBytes = 100_000;
+    logOn();
+
+    assertThat(client.sendRun("batches", LARGE_RECORD_COUNT).readFailureCode().toString())
+        .startsWith("Neo.DatabaseError.");
+  }
+
+  @Test
   void idleTransactionIsRolledBackAndReported() throws IOException {
     idleTimeout = Duration.ofSeconds(3);
     logOn();

@@ -17,7 +17,7 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * A service whose statements return {@code $count} numbered records. Afterwards the statement
- * "fail" fails, and "block" waits for its cancellation.
+ * "fail" fails, and "block" waits for its cancellation. A failure of "batches" is a partial result.
  */
 final class ScriptedCypher implements CypherService {
   static final String TOKEN = "secret";
@@ -84,7 +84,13 @@ final class ScriptedCypher implements CypherService {
         Map<String, Object> parameters,
         TransactionOptions options,
         ResultConsumer consumer) {
-      return run(text, parameters, consumer);
+      try {
+        return run(text, parameters, consumer);
+      } catch (CypherException e) {
+        throw text.equals("batches")
+            ? new CypherException(ErrorKind.PARTIALLY_APPLIED, "a batch was applied")
+            : e;
+      }
     }
 
     @Override
