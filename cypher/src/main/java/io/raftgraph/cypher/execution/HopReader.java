@@ -45,6 +45,8 @@ final class HopReader {
       Execution execution,
       GraphReader.EdgeVisitor visitor) {
     boolean overlaid = execution.getReader().hasWrites();
+    // A write expects the version that it read, and the predicates must hold for that version.
+    boolean pushesNeighbor = !overlaid && !execution.getReader().isWritingStatement();
     List<Row> rows = pushable.isEmpty() ? List.of() : origins.stream().map(Origin::row).toList();
     TimeWindow[] windows = new TimeWindow[origins.size()];
     Arrays.setAll(windows, i -> origins.get(i).window());
@@ -59,7 +61,7 @@ final class HopReader {
       boolean pushed =
           onTimestamp
               ? restrictWindows(candidate, rows, windows, execution)
-              : ((onEdge || !overlaid)
+              : ((onEdge || pushesNeighbor)
                   && addCondition(
                       candidate, rows, onEdge ? edgeConditions : neighborConditions, execution));
       if (!pushed || overlaid) {

@@ -78,6 +78,10 @@ public final class GraphReader {
     return !buffer.isEmpty();
   }
 
+  public boolean isWritingStatement() {
+    return cache.keepsAll();
+  }
+
   /** Returns whether a key or a timestamp was read in place of a stored property of that name. */
   public boolean sawHiddenProperty() {
     return sawHiddenProperty;

@@ -39,6 +39,10 @@ final class VertexCache {
     capacityBytes = keepsAll ? Long.MAX_VALUE : budget.getLimits().maxMemoryBytes() / 4;
   }
 
+  boolean keepsAll() {
+    return capacityBytes == Long.MAX_VALUE;
+  }
+
   @Nullable Vertex findVertex(VertexId id) {
     if (!covers(id, PropertySelection.ALL)) {
       load(List.of(id), PropertySelection.ALL);

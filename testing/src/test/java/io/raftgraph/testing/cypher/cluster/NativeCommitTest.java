@@ -19,6 +19,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -61,6 +62,24 @@ class NativeCommitTest {
 
     assertThat(failCommit(slow).getKind()).isEqualTo(ErrorKind.WRITE_CONFLICT);
     assertThat(database.queryText("MATCH (a) RETURN a.x")).isEqualTo("[[10]]");
+  }
+
+  @Test
+  void predicateOnAWrittenNeighborHoldsForTheVersionThatIsWritten() {
+    partial.run("CREATE (:n {key: 'queue'})-[:e]->(:n {key: 'job', owner: ''})");
+    AtomicBoolean isClaimed = new AtomicBoolean();
+    store.api.setBeforeBatch(
+        requests -> {
+          if (requests.getFirst() instanceof GetRequest && !isClaimed.getAndSet(true)) {
+            database.run("MATCH (j:n {key: 'job'}) SET j.owner = 'first'");
+          }
+        });
+
+    database.run(
+        "MATCH (:n {key: 'queue'})-->(j) WHERE j.owner = '' WITH j LIMIT 1 SET j.owner = 'second'");
+
+    assertThat(database.queryText("MATCH (j:n {key: 'job'}) RETURN j.owner"))
+        .isEqualTo("[[first]]");
   }
 
   @Test
