@@ -6,7 +6,10 @@ import io.raftgraph.engine.shard.LeaderCalls;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Waiter;
 import io.raftgraph.engine.wire.MessageType;
+import io.raftgraph.graph.state.LookupProbe;
 import io.raftgraph.graph.state.MirrorBatchHeader;
+import io.raftgraph.graph.state.ShardState;
+import io.raftgraph.graph.store.MissingPages;
 import io.raftgraph.protocol.wire.WireReader;
 import java.util.ArrayDeque;
 
@@ -32,6 +35,11 @@ final class MirrorReceiver {
 
   MirrorReceiver(Replica leader) {
     this.leader = leader;
+  }
+
+  static void probeBatch(ShardState state, WireReader request, MissingPages pages) {
+    var _ = MirrorBatchHeader.decode(request);
+    LookupProbe.probeMirrors(state, request, pages);
   }
 
   /** Handles a {@link MessageType#MIRROR_BATCH} call on a writable leader. */

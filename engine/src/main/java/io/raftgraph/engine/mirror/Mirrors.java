@@ -43,6 +43,7 @@ public final class Mirrors {
     LeaderCalls.register(
         replicas,
         MessageType.MIRROR_BATCH,
+        MirrorReceiver::probeBatch,
         (leader, caller, request) -> receivers.get(leader).receiveBatch(caller, request));
     LeaderCalls.register(
         replicas, MessageType.GET_RECEIVED_MIRROR_VERSION, Mirrors::sendReceivedVersion);

@@ -22,6 +22,15 @@ public final class LeaderCalls {
         type, (replica, caller, request) -> dispatchCall(handler, replica, caller, request));
   }
 
+  /** Like the other {@code register}, but a call first waits for the pages of {@code probe}. */
+  public static void register(
+      Replicas replicas, MessageType type, PageGate.Probe probe, ReplicaCallHandler handler) {
+    replicas.registerCallHandler(
+        type,
+        new PageGate(
+            probe, (replica, caller, request) -> dispatchCall(handler, replica, caller, request)));
+  }
+
   /** Passes one call to {@code handler}, as described at {@link #register}. */
   public static void dispatchCall(
       ReplicaCallHandler handler, Replica replica, Caller caller, WireReader request) {

@@ -2,7 +2,7 @@ package io.raftgraph.engine.shard;
 
 import io.raftgraph.graph.state.EntryPreparer;
 import io.raftgraph.graph.state.PreparedEntries;
-import io.raftgraph.graph.store.GraphStore;
+import io.raftgraph.graph.state.ShardState;
 import io.raftgraph.graph.store.MissingPages;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.raft.Entry;
@@ -35,11 +35,11 @@ public record PreparedRange(EncodedRecords records, List<Run> runs) {
     return new PreparedRange(records, runs);
   }
 
-  /** Records the pages that applying the range to {@code graph} would wait for. */
-  public void probeMutations(GraphStore graph, MissingPages pages) {
+  /** Records the pages that applying the range to {@code state} would wait for. */
+  public void probeMutations(ShardState state, MissingPages pages) {
     for (Run run : runs) {
       if (run.prepared() != null) {
-        run.prepared().probeMutations(graph, pages);
+        run.prepared().probeMutations(state.getGraph(), pages);
       }
     }
   }

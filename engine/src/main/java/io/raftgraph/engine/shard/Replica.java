@@ -6,7 +6,6 @@ import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.RecoveryPlans;
 import io.raftgraph.graph.state.Evaluator;
 import io.raftgraph.graph.state.ShardState;
-import io.raftgraph.graph.store.GraphStore;
 import io.raftgraph.graph.store.MissingPages;
 import io.raftgraph.protocol.v1.RepairProgress;
 import io.raftgraph.raft.Configuration;
@@ -293,16 +292,24 @@ public final class Replica {
    * Runs {@code task} once the pages that {@code probe} looks up are cached, so that the loop does
    * not wait for the disk. That is at once if the snapshot is cached or the replica is closed.
    */
-  public void runWhenCached(BiConsumer<GraphStore, MissingPages> probe, Runnable task) {
-    replicas
-        .getPageLoader()
-        .runWhenCached(
-            pages -> {
-              if (!isClosed && getState().getGraph().getSnapshot().isPartiallyCached()) {
-                runOrQuarantine(() -> probe.accept(getState().getGraph(), pages));
-              }
-            },
-            task);
+  public void runWhenCached(BiConsumer<ShardState, MissingPages> probe, Runnable task) {
+    replicas.getPageLoader().runWhenCached(pages -> runProbe(probe, pages), task);
+  }
+
+  private void runProbe(BiConsumer<ShardState, MissingPages> probe, MissingPages pages) {
+    try {
+      if (!isClosed && isPartiallyCached()) {
+        probe.accept(getState(), pages);
+      }
+    } catch (CorruptFileException _) {
+      // The task or the next tick finds it again.
+    } catch (RuntimeException e) {
+      loop.getNode().getFailures().recordFailure("a prefetch", e);
+    }
+  }
+
+  boolean isPartiallyCached() {
+    return getState().getGraph().getSnapshot().isPartiallyCached();
   }
 
   boolean hasWaitingWork() {

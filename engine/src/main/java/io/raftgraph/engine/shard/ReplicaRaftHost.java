@@ -3,6 +3,7 @@ package io.raftgraph.engine.shard;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.PeerHealth;
 import io.raftgraph.engine.runtime.Platform;
+import io.raftgraph.graph.state.LookupProbe;
 import io.raftgraph.raft.Configuration;
 import io.raftgraph.raft.Entry;
 import io.raftgraph.raft.Envelope;
@@ -157,10 +158,26 @@ final class ReplicaRaftHost implements RaftHost {
       sampledIndex = entry.index();
       sampleStartNs = loop.getNowNs();
     }
+    if (replica.isPartiallyCached() && entry.type() == Entry.COMMAND && !replica.isLeader()) {
+      loop.runAtCycleEnd(() -> prefetchPages(entry));
+    }
     publishedLog.appendEntry(entry);
     writtenPosition = log.appendEntry(toLogEntry(entry));
     replicas.requestWalFlush();
     return writtenPosition;
+  }
+
+  /** Loads the pages that applying {@code entry} needs while it commits. The apply cannot wait. */
+  private void prefetchPages(Entry entry) {
+    if (!replicas.getPageLoader().isOverloaded()) {
+      replica.runWhenCached(
+          (state, pages) -> {
+            if (replica.getAppliedIndex() < entry.index()) {
+              LookupProbe.probeEntry(state, entry.payload(), pages);
+            }
+          },
+          () -> {});
+    }
   }
 
   @Override

@@ -44,7 +44,10 @@ final class ClaimHandler {
         leader -> leader.isMetadataGroup() || recoveries.get(leader).isComplete());
     LeaderCalls.register(replicas, MessageType.CLAIM_ID, deferUntilRecovered(this::handleClaim));
     LeaderCalls.register(
-        replicas, MessageType.CLAIM_AND_WRITE, deferUntilRecovered(this::handleClaimAndWrite));
+        replicas,
+        MessageType.CLAIM_AND_WRITE,
+        ShardWriteHandler::probeCall,
+        deferUntilRecovered(this::handleClaimAndWrite));
     LeaderCalls.register(
         replicas, MessageType.START_CLAIM_ROUND, deferUntilRecovered(this::startRound));
   }

@@ -20,7 +20,10 @@ import io.raftgraph.graph.mutation.Rejection;
 import io.raftgraph.graph.outcome.RequestIdentity;
 import io.raftgraph.graph.outcome.RequestKey;
 import io.raftgraph.graph.outcome.RequestOutcome;
+import io.raftgraph.graph.state.LookupProbe;
 import io.raftgraph.graph.state.MutationSummary;
+import io.raftgraph.graph.state.ShardState;
+import io.raftgraph.graph.store.MissingPages;
 import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ErrorCode;
@@ -85,6 +88,11 @@ final class ShardWriteHandler {
     if (clock.isConfirmed()) {
       leader.getEvaluator().resetFutureTime(MAX_SKEW_MS);
     }
+  }
+
+  static void probeCall(ShardState state, WireReader request, MissingPages pages) {
+    var _ = ShardWriteHeader.decode(request);
+    LookupProbe.probeMutations(state, request, pages);
   }
 
   void handleCall(Replica leader, Caller caller, WireReader request) {

@@ -94,6 +94,7 @@ public final class Writes {
         admission,
         writeHandler,
         new ClaimWitness(loop, replicas, loop.getSettings().get(DEDUPLICATION_WINDOW)));
-    LeaderCalls.register(replicas, MessageType.SHARD_WRITE, writeHandler::handleCall);
+    LeaderCalls.register(
+        replicas, MessageType.SHARD_WRITE, ShardWriteHandler::probeCall, writeHandler::handleCall);
   }
 }

@@ -29,6 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A snapshot that is not in the page cache delays only the work that needs its pages. */
 class PageCacheTest {
   private static final int SHARD = 0;
+  private static final int TARGET_SHARD = 1;
   private static final int EDGE_COUNT = 3000;
   private static final VertexId HUB = findVertex("account", SHARD);
 
@@ -47,8 +48,11 @@ class PageCacheTest {
     for (int first = 0; first < EDGE_COUNT; first += 500) {
       putEdges(first, 500, 1);
     }
-    Replica leader = cluster.getReplica(findLeader(), SHARD);
-    leader.getLoop().execute(leader::requestCheckpoint);
+    for (int shard : List.of(TARGET_SHARD, SHARD)) {
+      Replica leader = cluster.getReplica(cluster.findLeader(shard).orElseThrow(), shard);
+      leader.getLoop().execute(leader::requestCheckpoint);
+    }
+    cluster.runFor(Duration.ofSeconds(1));
     cluster.runUntil(
         () ->
             IntStream.rangeClosed(1, NODE_COUNT).allMatch(nodeId -> getSnapshotIndex(nodeId) > 0));
@@ -81,13 +85,16 @@ class PageCacheTest {
   @Test
   void shardCommitsWhileAReadWaitsForTheDisk() {
     List<Edge> expected = readEdges(EDGE_COUNT).subList(0, 10);
+    VertexId card = findVertex("card", SHARD);
+    // Its row is then in the delta, so its next write needs no page.
+    cluster.write(List.of(Mutations.putVertex(card, Map.of("risk", 1))));
     long term = cluster.getReplica(1, SHARD).getTerm();
     updateCaches(cache -> cache.isPartial = true);
     cluster.stallBackgroundTasks(true);
     CompletableFuture<byte[]> read = cluster.send(1, createRequest(10));
     cluster.runFor(Duration.ofSeconds(1));
 
-    cluster.write(List.of(Mutations.putVertex(findVertex("card", SHARD), Map.of())));
+    cluster.write(List.of(Mutations.putVertex(card, Map.of("risk", 2))));
 
     assertThat(read).isNotDone();
     cluster.stallBackgroundTasks(false);
@@ -158,13 +165,33 @@ class PageCacheTest {
     assertThat(countBlockingLoads()).isZero();
   }
 
+  @Test
+  void writesLoadTheirPagesInTheBackground() {
+    updateCaches(cache -> cache.isPartial = true);
+    // A follower's pages then arrive before the commit does.
+    IntStream.rangeClosed(1, NODE_COUNT)
+        .forEach(nodeId -> cluster.setNetworkDelay(nodeId, Duration.ofMillis(5)));
+
+    putEdges(1000, 20, 2);
+    putEdges(EDGE_COUNT, 20, 2);
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(sumCounters("raftgraph.page.waits")).isPositive();
+    assertThat(countBlockingLoads()).isZero();
+    assertThat(readEdges(2 * EDGE_COUNT)).hasSize(EDGE_COUNT + 20);
+  }
+
   private void putEdges(int first, int count, int amount) {
     List<Mutation> mutations =
         IntStream.range(first, first + count)
             .mapToObj(
                 number ->
                     Mutations.putEdge(
-                        HUB, "paid", findVertex("shop", 1), "p" + number, Map.of("amount", amount)))
+                        HUB,
+                        "paid",
+                        findVertex("shop", TARGET_SHARD),
+                        "p" + number,
+                        Map.of("amount", amount)))
             .toList();
     cluster.call(
         findLeader(),
