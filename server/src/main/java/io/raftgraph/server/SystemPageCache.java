@@ -16,12 +16,18 @@ import java.util.concurrent.locks.LockSupport;
  * snapshots, readers make no system call, and a thread watches the major faults of the process.
  */
 final class SystemPageCache implements PageCache {
-  private static final long POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);
+  /** Until the next poll, each fault may read megabytes, and so evict more pages. */
+  private static final long BUSY_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  private static final long IDLE_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** A process is busy above this share of one core. */
+  private static final double MAX_IDLE_CPU_SHARE = 0.1;
 
   /** A major fault may be in any file, so it only starts a short search for misses. */
-  private static final int POLLS_AFTER_FAULT = 20;
+  private static final long PARTIAL_AFTER_FAULT_NS = TimeUnit.SECONDS.toNanos(1);
 
-  private static final int POLLS_AFTER_MISS = 200;
+  private static final long PARTIAL_AFTER_MISS_NS = TimeUnit.SECONDS.toNanos(10);
 
   /** The smallest page size. A larger one only makes {@link #recentPages} less effective. */
   private static final int PAGE_SHIFT = 12;
@@ -32,7 +38,9 @@ final class SystemPageCache implements PageCache {
   private static final int MADV_WILLNEED = 3;
   private static final int RUSAGE_SELF = 0;
 
-  // The longs of struct rusage, and the index of ru_majflt.
+  private record Usage(long userTimeNs, long majorFaultCount) {}
+
+  // The longs of struct rusage, which begins with ru_utime, and the index of ru_majflt.
   private static final int USAGE_FIELD_COUNT = 18;
   private static final int MAJOR_FAULT_FIELD = 9;
 
@@ -112,29 +120,41 @@ final class SystemPageCache implements PageCache {
 
   private void monitorFaults() {
     ThreadScheduling.unbind();
-    MemorySegment usage = Arena.global().allocate(ValueLayout.JAVA_LONG, USAGE_FIELD_COUNT);
-    long faultCount = readMajorFaultCount(usage);
-    int remainingPollCount = 0;
-    while (true) {
-      LockSupport.parkNanos(POLL_INTERVAL_NS);
-      long previousFaultCount = faultCount;
-      faultCount = readMajorFaultCount(usage);
-      boolean hasFault =
-          faultCount != previousFaultCount && preloadCount.get() == 0 && !hasRecentPreload;
+    MemorySegment buffer = Arena.global().allocate(ValueLayout.JAVA_LONG, USAGE_FIELD_COUNT);
+    Usage usage = readUsage(buffer);
+    long partialUntilNs = System.nanoTime();
+    for (long intervalNs = BUSY_POLL_INTERVAL_NS; ; ) {
+      LockSupport.parkNanos(intervalNs);
+      Usage previous = usage;
+      usage = readUsage(buffer);
+      boolean hadPreload = preloadCount.get() > 0 || hasRecentPreload;
       hasRecentPreload = false;
+      long nowNs = System.nanoTime();
       if (hasRecentMiss) {
         hasRecentMiss = false;
-        remainingPollCount = POLLS_AFTER_MISS;
-      } else {
-        remainingPollCount = Math.max(remainingPollCount - 1, hasFault ? POLLS_AFTER_FAULT : 0);
+        partialUntilNs = nowNs + PARTIAL_AFTER_MISS_NS;
+      } else if (usage.majorFaultCount != previous.majorFaultCount && !hadPreload) {
+        partialUntilNs = Math.max(partialUntilNs, nowNs + PARTIAL_AFTER_FAULT_NS);
       }
-      Arrays.fill(recentPages, 0);
-      isPartial = remainingPollCount > 0;
+      if (isPartial || hadPreload) {
+        Arrays.fill(recentPages, 0);
+      }
+      boolean isShort = nowNs < partialUntilNs;
+      if (isPartial != isShort) {
+        isPartial = isShort;
+      }
+      intervalNs =
+          usage.userTimeNs - previous.userTimeNs > MAX_IDLE_CPU_SHARE * intervalNs
+              ? BUSY_POLL_INTERVAL_NS
+              : IDLE_POLL_INTERVAL_NS;
     }
   }
 
-  private static long readMajorFaultCount(MemorySegment usage) {
-    CLibrary.callFunction("getrusage", RUSAGE_SELF, usage.address());
-    return usage.getAtIndex(ValueLayout.JAVA_LONG, MAJOR_FAULT_FIELD);
+  private static Usage readUsage(MemorySegment buffer) {
+    CLibrary.callFunction("getrusage", RUSAGE_SELF, buffer.address());
+    return new Usage(
+        TimeUnit.SECONDS.toNanos(buffer.getAtIndex(ValueLayout.JAVA_LONG, 0))
+            + TimeUnit.MICROSECONDS.toNanos(buffer.getAtIndex(ValueLayout.JAVA_LONG, 1)),
+        buffer.getAtIndex(ValueLayout.JAVA_LONG, MAJOR_FAULT_FIELD));
   }
 }

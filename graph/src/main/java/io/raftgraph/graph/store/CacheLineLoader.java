@@ -2,6 +2,7 @@ package io.raftgraph.graph.store;
 
 import io.raftgraph.storage.file.MappingFaults;
 import org.agrona.UnsafeApi;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Collects ranges of native memory and reads their cache lines in tight loops, so that the misses
@@ -10,9 +11,14 @@ import org.agrona.UnsafeApi;
 public final class CacheLineLoader {
   private static final int CACHE_LINE_BYTES = 64;
 
+  /** Bounds the page faults after the node has noticed that pages are evicted. */
+  private static final int LINES_PER_CHECK = 8;
+
   private final long[] lines = new long[1024];
   private int lineCount;
-  private boolean hasMappedRanges;
+
+  /** One of the files that the ranges may be in. */
+  private @Nullable SnapshotFile mappedFile;
 
   /** Keeps the compiler from removing the loads. */
   @SuppressWarnings("UnusedVariable")
@@ -43,20 +49,23 @@ public final class CacheLineLoader {
         VertexTable.guessHeaderOffset(snapshot, vertexHash), VertexHeader.FIRST_READ_BYTES, this);
   }
 
-  /** Declares that ranges up to the next {@link #loadAddresses} may be in a mapped file. */
-  void expectMappedRanges() {
-    hasMappedRanges = true;
+  /** Declares that ranges up to the next {@link #loadAddresses} may be in {@code file}. */
+  void expectMappedRanges(SnapshotFile file) {
+    // Storing a reference costs a barrier.
+    if (mappedFile == null) {
+      mappedFile = file;
+    }
   }
 
   void loadAddresses() {
     loadRanges();
-    hasMappedRanges = false;
+    mappedFile = null;
   }
 
   private void loadRanges() {
     try {
       readCacheLines();
-      if (hasMappedRanges) {
+      if (mappedFile != null) {
         MappingFaults.throwPendingFault();
       }
     } catch (InternalError _) {
@@ -69,7 +78,11 @@ public final class CacheLineLoader {
     long[] addresses = lines;
     int count = lineCount;
     int sum = 0;
+    SnapshotFile file = mappedFile;
     for (int index = 0; index < count; index++) {
+      if (index % LINES_PER_CHECK == 0 && file != null && file.isPartiallyCached()) {
+        break;
+      }
       sum += UnsafeApi.getByte(addresses[index]);
     }
     loadedSum = sum;

@@ -197,7 +197,7 @@ final class SnapshotContent {
       long firstUnit = offset / UNIT_BYTES;
       long lastUnit = (offset + length - 1) / UNIT_BYTES;
       long end = Math.min((lastUnit + 1) * UNIT_BYTES, sizeBytes);
-      loader.expectMappedRanges();
+      loader.expectMappedRanges(file);
       loader.addRange(address + firstUnit * UNIT_BYTES, (int) (end - firstUnit * UNIT_BYTES));
       long seedUnit = Math.max(firstUnit - 1, 0);
       loader.addRange(
