@@ -10,11 +10,15 @@ import io.raftgraph.index.list.Columns;
 import io.raftgraph.index.list.EdgeBuffer;
 import io.raftgraph.index.list.ListCursor;
 import io.raftgraph.index.list.ListFormat;
+import io.raftgraph.index.record.OmittedEdges;
 import io.raftgraph.index.record.VertexRecords;
 
 /** Applies changes to the unpublished version of a part. */
 final class ChangeApplier {
-  /** A list of at most this degree is scanned for an edge, and gets no identities. */
+  /**
+   * A list of at most this degree is scanned for an edge, and gets no identities. It exceeds {@code
+   * IndexLayout.MAX_NEWEST_COUNT}.
+   */
   private static final int MAX_SCANNED_DEGREE = 1024;
 
   /** In the look-ups of an edge change, after its owner. */
@@ -22,6 +26,7 @@ final class ChangeApplier {
 
   private final PartEditor editor;
   private final ListCursor cursor;
+  private final OmittedEdges omitted = new OmittedEdges();
 
   ChangeApplier(PartEditor editor, ListCursor cursor) {
     this.editor = editor;
@@ -52,7 +57,6 @@ final class ChangeApplier {
   }
 
   private void applyEdgeChange(ChangeView change, IndexedLabel label) {
-    PartStorage part = editor.getPart();
     boolean isPut = change.isPut();
     editor.setOwner(change.getOwner(), isPut);
     editor.lookups.addEncodedId(change.getNeighbor(), isPut);
@@ -71,9 +75,74 @@ final class ChangeApplier {
     if (position < 0 && (change.hasBefore || !isPut)) {
       removedRank = findMovedEdge(change, owner, sectionId, list);
     }
+    if (label.getMaxEdgeCount(change.getDirection()) == IndexedLabel.ALL_EDGES) {
+      editList(change, label, owner, list, position, removedRank, isPut);
+    } else {
+      editBoundedList(change, label, owner, list, position, removedRank);
+    }
+  }
+
+  /**
+   * Like {@link #editList}, for a list with only its newest edges. The count of the others is
+   * exact, because a shard logs the delete of an out half only if that exists, and gives its put a
+   * before image exactly then.
+   */
+  private void editBoundedList(
+      ChangeView change, IndexedLabel label, int owner, long list, int position, int removedRank) {
+    int sectionId = VertexRecords.getListSection(label, change.getDirection());
+    editor.readOmissions(owner, sectionId, omitted);
+    long oldCount = omitted.getCount();
+    if (oldCount > 0 && removedRank == NO_RANK && (change.hasBefore || !change.isPut())) {
+      omitted.removeEdge();
+    }
+    boolean omitsEdge = change.isPut() && omitted.reaches(change.timestampMs);
+    if (omitsEdge) {
+      omitted.addEdges(1, change.timestampMs);
+    }
+    // The owner keeps its id throughout: a put leaves an edge in the list or among the omitted.
+    editList(change, label, owner, list, position, removedRank, change.isPut() && !omitsEdge);
+    boolean isTooLong =
+        ListFormat.getDegree(editor.findSection(owner, sectionId))
+            > label.getMaxEdgeCount(change.getDirection());
+    if (isTooLong) {
+      omitOldestEdge(label, owner, sectionId);
+    }
+    if (isTooLong || omitted.getCount() != oldCount) {
+      editor.putOmissions(owner, sectionId, omitted);
+    }
+  }
+
+  private void omitOldestEdge(IndexedLabel label, int owner, int sectionId) {
+    long list = editor.findSection(owner, sectionId);
+    int columnCount = VertexRecords.getColumnCount(label);
+    cursor.open(list, columnCount);
+    int rank = cursor.getDegree() - 1;
+    cursor.moveTo(rank);
+    int neighbor = cursor.getNeighbor();
+    omitted.addEdges(1, cursor.getTimestampMs());
+    editor.lists.editList(list, rank, editor.inserted.reset(columnCount), NO_RANK, editor.section);
+    editor.putList(owner, sectionId);
+    editor.getPart().records.retireVertex(neighbor);
+    editor.getPart().halfCount--;
+  }
+
+  /**
+   * Removes the edge at {@code removedRank}, if any, and inserts that of {@code change} if {@code
+   * isPut}. The cursor is open on {@code list}, and has found {@code position} for the change.
+   */
+  private void editList(
+      ChangeView change,
+      IndexedLabel label,
+      int owner,
+      long list,
+      int position,
+      int removedRank,
+      boolean isPut) {
     if (!isPut && removedRank == NO_RANK) {
       return;
     }
+    PartStorage part = editor.getPart();
+    int sectionId = VertexRecords.getListSection(label, change.getDirection());
 
     int neighbor;
     if (removedRank == NO_RANK) {

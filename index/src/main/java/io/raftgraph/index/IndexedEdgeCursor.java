@@ -15,6 +15,7 @@ import io.raftgraph.index.list.Columns;
 import io.raftgraph.index.list.ListCursor;
 import io.raftgraph.index.list.RunFilter;
 import io.raftgraph.index.list.SelectedEdges;
+import io.raftgraph.index.record.OmittedEdges;
 import io.raftgraph.index.record.StoredProperties;
 import io.raftgraph.index.record.VertexRecords;
 import io.raftgraph.protocol.v1.Property;
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 public final class IndexedEdgeCursor extends IndexedElement {
   private final IndexReader reader;
   private final ListCursor list = new ListCursor();
+  private final OmittedEdges omitted = new OmittedEdges();
   private final Slice entries = new Slice();
 
   private @Nullable IndexedLabel label;
@@ -62,9 +64,14 @@ public final class IndexedEdgeCursor extends IndexedElement {
       throw new IllegalArgumentException("the index lacks the direction " + direction);
     }
     long record = reader.findRecord(vertex);
+    int sectionId = VertexRecords.getListSection(edgeLabel, direction);
     list.open(
-        VertexRecords.findSection(record, VertexRecords.getListSection(edgeLabel, direction)),
-        VertexRecords.getColumnCount(edgeLabel));
+        VertexRecords.findSection(record, sectionId), VertexRecords.getColumnCount(edgeLabel));
+    if (edgeLabel.getMaxEdgeCount(direction) == IndexedLabel.ALL_EDGES) {
+      omitted.clear();
+    } else {
+      omitted.readEntry(record, sectionId);
+    }
     label = edgeLabel;
     integerMask = edgeLabel.getIntegerMask();
     readNumber = reader.getReadNumber();
@@ -93,7 +100,12 @@ public final class IndexedEdgeCursor extends IndexedElement {
     return this;
   }
 
-  /** Returns the number of edges in the whole list, regardless of the window. */
+  /** Returns what the list that was last opened lacks. No other method includes those edges. */
+  public OmittedEdges getOmittedEdges() {
+    return omitted;
+  }
+
+  /** Returns the number of stored edges in the whole list, regardless of the window. */
   public long degree() {
     return list.getDegree();
   }

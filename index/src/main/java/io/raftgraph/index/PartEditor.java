@@ -19,6 +19,7 @@ import io.raftgraph.index.list.ListCursor;
 import io.raftgraph.index.list.ListEditor;
 import io.raftgraph.index.list.ListFormat;
 import io.raftgraph.index.memory.Epochs;
+import io.raftgraph.index.record.OmittedEdges;
 import io.raftgraph.index.record.StoredProperties;
 import io.raftgraph.index.record.VertexRecords;
 import io.raftgraph.protocol.wire.WireWriter;
@@ -119,6 +120,18 @@ final class PartEditor implements AutoCloseable {
 
   void putSection(int vertex, int sectionId) {
     getPart().records.putSection(vertex, dictionary.getIndex(vertex), sectionId, section);
+  }
+
+  /** Reads what the latest content of a list omits into {@code result}. */
+  void readOmissions(int vertex, int listSectionId, OmittedEdges result) {
+    result.readEntry(getPart().records.getLatestRecord(dictionary.getIndex(vertex)), listSectionId);
+  }
+
+  /** Overwrites {@link #section}. */
+  void putOmissions(int vertex, int listSectionId, OmittedEdges omitted) {
+    long record = getPart().records.getLatestRecord(dictionary.getIndex(vertex));
+    omitted.writeSection(record, listSectionId, section.clear());
+    putSection(vertex, VertexRecords.OMISSIONS_SECTION);
   }
 
   /** Like {@link #putSection}, for a list. */

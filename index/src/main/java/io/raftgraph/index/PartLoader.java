@@ -9,6 +9,7 @@ import io.raftgraph.index.dictionary.VertexLookups;
 import io.raftgraph.index.list.Columns;
 import io.raftgraph.index.list.EdgeBuffer;
 import io.raftgraph.index.list.ListBuilder;
+import io.raftgraph.index.record.OmittedEdges;
 import io.raftgraph.index.record.VertexRecords;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
@@ -31,6 +32,8 @@ public final class PartLoader {
   private @Nullable IndexedLabel label;
   private EdgeDirection direction = EdgeDirection.OUT;
   private long lastTimestampMs;
+  private long listEdgeCount;
+  private final OmittedEdges omitted = new OmittedEdges();
 
   /** The id of {@link #owner}, once it has a head. */
   private int ownerVertex = NO_VERTEX;
@@ -73,6 +76,10 @@ public final class PartLoader {
       if (edgeLabel != label || edgeDirection != direction || !ownerId.equals(owner)) {
         beginList(ownerId, edgeLabel, edgeDirection);
       }
+      if (++listEdgeCount > edgeLabel.getMaxEdgeCount(edgeDirection)) {
+        addOmittedEdges(1, timestampMs);
+        return;
+      }
       prepareEdge(timestampMs);
       neighbors.addEncodedId(neighbor, true);
       part.index.getEditor().encodeEdge(edgeLabel, key, timestampMs, version, properties, edges);
@@ -96,6 +103,8 @@ public final class PartLoader {
     label = edgeLabel;
     direction = edgeDirection;
     lastTimestampMs = Long.MAX_VALUE;
+    listEdgeCount = 0;
+    omitted.clear();
     edges.reset(VertexRecords.getColumnCount(edgeLabel));
   }
 
@@ -118,6 +127,11 @@ public final class PartLoader {
     int tailLength = input.readVarint32();
     tail.writeRaw(input.array(), input.skip(tailLength), tailLength);
     edges.endEdge();
+  }
+
+  /** Declares that the open list omits {@code count} edges up to {@code maxTimestampMs}. */
+  public void addOmittedEdges(long count, long maxTimestampMs) {
+    omitted.addEdges(count, maxTimestampMs);
   }
 
   /** Later calls do nothing. */
@@ -176,7 +190,7 @@ public final class PartLoader {
     try (PartEditor editor = part.beginEdit()) {
       acquireNeighbors();
       builder.finishList(edges, editor.section.clear());
-      if (editor.section.size() == 0) {
+      if (editor.section.size() == 0 && omitted.getCount() == 0) {
         return;
       }
       if (ownerVertex == NO_VERTEX) {
@@ -186,11 +200,14 @@ public final class PartLoader {
       if (editor.findSection(ownerVertex, sectionId) != 0) {
         throw new IllegalArgumentException("the edges of a list must be loaded consecutively");
       }
-      if (isAbandoned) {
+      if (editor.section.size() > 0 && isAbandoned) {
         // The release finds the neighbors through the section, and needs no identities.
         editor.putSection(ownerVertex, sectionId);
-      } else {
+      } else if (editor.section.size() > 0) {
         editor.putList(ownerVertex, sectionId);
+      }
+      if (omitted.getCount() > 0) {
+        editor.putOmissions(ownerVertex, sectionId, omitted);
       }
     }
   }

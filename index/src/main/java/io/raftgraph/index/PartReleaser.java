@@ -85,7 +85,7 @@ final class PartReleaser {
   /** Returns the number of references that it has released. */
   private int releaseNeighbors(PartEditor editor, long record, int maxCount) {
     int sectionId = VertexRecords.getSectionId(record, sectionIndex);
-    if (sectionId == VertexRecords.ROW_SECTION) {
+    if (!VertexRecords.isListSection(sectionId)) {
       sectionIndex++;
       return 0;
     }

@@ -19,10 +19,15 @@ public enum BenchmarkSchema {
   /** Also a traversal index for all traversals of a risk check but that of a card's payments. */
   INDEX,
   /** Also {@code paid} in the index, which then covers the whole check. */
-  INDEX_PAID;
+  INDEX_PAID,
+  /** As {@link #INDEX}, with the newest {@code paid} edges of each card. */
+  INDEX_NEWEST;
+
+  /** Leaves room for deletes among the payments that a check reads. */
+  private static final int NEWEST_PAYMENT_COUNT = 32;
 
   public boolean hasIndex() {
-    return this == INDEX || this == INDEX_PAID;
+    return this != NONE && this != TYPES;
   }
 
   public Schema createSchema() {
@@ -55,7 +60,6 @@ public enum BenchmarkSchema {
   }
 
   private TraversalIndexSchema.Builder createIndex() {
-    // A cycle search returns whole transfers.
     IndexedEdgeSchema payments =
         IndexedEdgeSchema.newBuilder()
             .addDirections("out")
@@ -63,19 +67,32 @@ public enum BenchmarkSchema {
                 List.of(PropertyNames.AMOUNT, PropertyNames.CHANNEL, PropertyNames.CURRENCY))
             .setWholeEdges(true)
             .build();
+    // Only a cycle that is found needs whole transfers, which take a third more memory.
+    IndexedEdgeSchema transfers =
+        this == INDEX_PAID
+            ? payments
+            : IndexedEdgeSchema.newBuilder()
+                .addDirections("out")
+                .addProperties(PropertyNames.AMOUNT)
+                .build();
     TraversalIndexSchema.Builder index =
         TraversalIndexSchema.newBuilder()
             .putVertices(
                 VertexLabel.ACCOUNT.getText(),
                 NameList.newBuilder().addNames(PropertyNames.RISK).build())
-            .putEdges(EdgeLabel.TRANSFER.getText(), payments)
+            .putEdges(EdgeLabel.TRANSFER.getText(), transfers)
             .putEdges(
                 EdgeLabel.USED.getText(),
                 IndexedEdgeSchema.newBuilder().addDirections("out").addDirections("in").build());
-    return this == INDEX_PAID
-        ? index
-            .putVertices(VertexLabel.CARD.getText(), NameList.getDefaultInstance())
-            .putEdges(EdgeLabel.PAID.getText(), payments)
-        : index;
+    if (this != INDEX) {
+      index
+          .putVertices(VertexLabel.CARD.getText(), NameList.getDefaultInstance())
+          .putEdges(
+              EdgeLabel.PAID.getText(),
+              this == INDEX_PAID
+                  ? payments
+                  : payments.toBuilder().setNewest(NEWEST_PAYMENT_COUNT).build());
+    }
+    return index;
   }
 }

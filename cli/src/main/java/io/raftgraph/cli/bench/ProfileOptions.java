@@ -77,9 +77,9 @@ public final class ProfileOptions {
 
   @Option(
       names = "--schema",
-      paramLabel = "index|index-paid|types|none",
+      paramLabel = "index|index-paid|index-newest|types|none",
       description =
-          "index: property types and a traversal index. index-paid: with the paid edges in it. Default: index, or none if --server-home has no index. For production and relaxed payments on box: index-paid, on dedicated index nodes.")
+          "index: property types and a traversal index. index-paid: with the paid edges in it. index-newest: with the newest 32 of each card. Default: index, or none if --server-home has no index. For production and relaxed payments on box: index-paid, on dedicated index nodes.")
   @Nullable String schemaName;
 
   @Option(
@@ -207,9 +207,12 @@ public final class ProfileOptions {
       case null -> launcher.supportsIndex() ? BenchmarkSchema.INDEX : BenchmarkSchema.NONE;
       case "index" -> BenchmarkSchema.INDEX;
       case "index-paid" -> BenchmarkSchema.INDEX_PAID;
+      case "index-newest" -> BenchmarkSchema.INDEX_NEWEST;
       case "types" -> BenchmarkSchema.TYPES;
       case "none" -> BenchmarkSchema.NONE;
-      default -> throw output.createUsageError("--schema must be index, index-paid, types or none");
+      default ->
+          throw output.createUsageError(
+              "--schema must be index, index-paid, index-newest, types or none");
     };
   }
 

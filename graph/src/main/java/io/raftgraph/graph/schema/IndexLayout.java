@@ -2,6 +2,7 @@ package io.raftgraph.graph.schema;
 
 import static java.util.stream.Collectors.toMap;
 
+import com.google.protobuf.UnknownFieldSet;
 import io.raftgraph.graph.mutation.FieldChecks;
 import io.raftgraph.graph.store.EdgeDirection;
 import io.raftgraph.graph.store.Slice;
@@ -32,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 public final class IndexLayout {
   public static final int MAX_LABEL_COUNT = 100;
   public static final int MAX_PROPERTY_COUNT = 32;
+  public static final int MAX_NEWEST_COUNT = 1000;
   public static final IndexLayout EMPTY = new IndexLayout(Schema.getDefaultInstance());
 
   private final Schema message;
@@ -119,10 +121,12 @@ public final class IndexLayout {
             (label, edge) ->
                 sorted.putEdges(
                     label,
-                    IndexedEdgeSchema.newBuilder()
+                    edge.toBuilder()
+                        .setUnknownFields(UnknownFieldSet.getDefaultInstance())
+                        .clearDirections()
+                        .clearProperties()
                         .addAllDirections(sortNames(edge.getDirectionsList()).reversed())
                         .addAllProperties(sortNames(edge.getPropertiesList()))
-                        .setWholeEdges(edge.getWholeEdges())
                         .build()));
     return sorted.build();
   }
@@ -160,6 +164,7 @@ public final class IndexLayout {
               Slice.of(name),
               edge == null ? Set.of() : parseDirections(name, edge.getDirectionsList()),
               edge != null && edge.getWholeEdges(),
+              edge == null ? IndexedLabel.ALL_EDGES : parseNewestCount(name, edge),
               findTypes(kind, name, properties, declarations.getOrDefault(name, Map.of()))));
     }
     return List.copyOf(labels);
@@ -184,6 +189,26 @@ public final class IndexLayout {
           });
     }
     return directions;
+  }
+
+  private static int parseNewestCount(String label, IndexedEdgeSchema edge) {
+    if (!edge.hasNewest()) {
+      return IndexedLabel.ALL_EDGES;
+    }
+    if (edge.getNewest() < 1 || edge.getNewest() > MAX_NEWEST_COUNT) {
+      throw createLabelError(
+          ElementKind.EDGE,
+          label,
+          "has newest: %s; expected 1 to %d"
+              .formatted(Integer.toUnsignedString(edge.getNewest()), MAX_NEWEST_COUNT));
+    }
+    if (!edge.getDirectionsList().contains("out")) {
+      throw createLabelError(
+          ElementKind.EDGE,
+          label,
+          "has newest, which limits outgoing edges, but not direction out");
+    }
+    return edge.getNewest();
   }
 
   private static SortedMap<Slice, PropertyType> findTypes(

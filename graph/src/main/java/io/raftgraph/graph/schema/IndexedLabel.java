@@ -15,11 +15,14 @@ import org.jspecify.annotations.Nullable;
 
 /** What the traversal index stores of one vertex or edge label. Immutable. */
 public final class IndexedLabel {
+  public static final int ALL_EDGES = Integer.MAX_VALUE;
+
   private final int ordinal;
   private final Slice name;
   private final boolean hasOutHalves;
   private final boolean hasInHalves;
   private final boolean isWhole;
+  private final int newestCount;
   private final Slice[] propertyNames;
   private final Slice[] nameFields;
   private final int[] nameFieldSizes;
@@ -33,10 +36,12 @@ public final class IndexedLabel {
       Slice name,
       Set<EdgeDirection> directions,
       boolean isWhole,
+      int newestCount,
       SortedMap<Slice, PropertyType> typesByName) {
     this.ordinal = ordinal;
     this.name = name;
     this.isWhole = isWhole;
+    this.newestCount = newestCount;
     hasOutHalves = directions.contains(EdgeDirection.OUT);
     hasInHalves = directions.contains(EdgeDirection.IN);
     propertyNames = typesByName.keySet().toArray(Slice[]::new);
@@ -77,6 +82,11 @@ public final class IndexedLabel {
   /** Returns whether the version and all properties of this label's edges are stored. */
   public boolean isWhole() {
     return isWhole;
+  }
+
+  /** Returns how many of a list's newest edges are stored, or {@link #ALL_EDGES}. */
+  public int getMaxEdgeCount(EdgeDirection direction) {
+    return direction == EdgeDirection.OUT ? newestCount : ALL_EDGES;
   }
 
   public int getPropertyCount() {

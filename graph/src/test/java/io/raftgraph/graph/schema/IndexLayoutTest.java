@@ -50,6 +50,9 @@ final class IndexLayoutTest {
       quoteCharacter = '"',
       value = {
         "|properties: 'a'|edge label 'e' of traversal_index has no directions",
+        "|directions: 'out' newest: 0|has newest: 0; expected 1 to 1000",
+        "|directions: 'out' newest: 1001|has newest: 1001; expected 1 to 1000",
+        "|directions: 'in' newest: 5|has newest, which limits outgoing edges",
         "|directions: 'both'|has the unknown direction 'both'",
         "|directions: 'in' properties: 'c'|property 'c' of edge label 'e' is in traversal_index",
         "strict: true|directions: 'in'}} vertices {key: 'v' value {|vertex label 'v' of"

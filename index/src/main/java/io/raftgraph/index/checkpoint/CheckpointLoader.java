@@ -139,6 +139,7 @@ public final class CheckpointLoader implements AutoCloseable {
         VertexIds.write(label, key, ownerBuffer.clear());
         owner.wrap(ownerBuffer);
       }
+      case CheckpointFormat.OMITTED -> target.addOmittedEdges(input.readVarint(), input.readLong());
       case CheckpointFormat.ROW -> target.addStoredRow(owner, bytes.readDelimited(input));
       case CheckpointFormat.END -> {
         target.finish();

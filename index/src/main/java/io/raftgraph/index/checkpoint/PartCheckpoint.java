@@ -9,6 +9,7 @@ import io.raftgraph.index.IndexReader;
 import io.raftgraph.index.IndexedEdgeCursor;
 import io.raftgraph.index.IndexedVertexCursor;
 import io.raftgraph.index.TraversalIndex;
+import io.raftgraph.index.record.OmittedEdges;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -129,11 +130,16 @@ public final class PartCheckpoint implements AutoCloseable {
 
   private void openList(ListKind kind) {
     remainingEdgeCount = edges.open(vertex, kind.label(), kind.direction()).degree();
-    if (remainingEdgeCount > 0) {
+    OmittedEdges omitted = edges.getOmittedEdges();
+    if (remainingEdgeCount > 0 || omitted.getCount() > 0) {
       lookahead.open(vertex, kind.label(), kind.direction());
       block.writeByte(CheckpointFormat.LIST).writeByte(kind.label().getOrdinal());
       block.writeBoolean(kind.direction() == EdgeDirection.IN);
       previousTimestampMs = 0;
+    }
+    if (omitted.getCount() > 0) {
+      block.writeByte(CheckpointFormat.OMITTED).writeVarint(omitted.getCount());
+      block.writeLong(omitted.getMaxTimestampMs());
     }
   }
 

@@ -65,7 +65,7 @@ public final class Compactor {
   private int relocateSection(long record, int workLimit) {
     int sectionId = VertexRecords.getSectionId(record, sectionIndex);
     long list = VertexRecords.getSectionAddress(record, sectionIndex);
-    if (sectionId == VertexRecords.ROW_SECTION
+    if (!VertexRecords.isListSection(sectionId)
         || !ListFormat.isTree(list)
         || rank >= ListFormat.getDegree(list)) {
       sectionIndex++;

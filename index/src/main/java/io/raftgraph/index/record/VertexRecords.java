@@ -16,17 +16,22 @@ import org.agrona.UnsafeApi;
  *
  * <pre>
  * record  = sectionCount:u8 (sectionId:u8 endOffset:u24)* section*, by ascending id
- * section = row | list as in {@link io.raftgraph.index.list.ListFormat}
+ * section = row | list as in {@link io.raftgraph.index.list.ListFormat} | {@link OmittedEdges}
  * row     = ordinal of the label:u8 version:varint entries as in {@link StoredProperties}
  * </pre>
  */
 public final class VertexRecords {
   public static final int ROW_SECTION = 0;
+  public static final int OMISSIONS_SECTION = 255;
 
   private VertexRecords() {}
 
   public static int getListSection(IndexedLabel label, EdgeDirection direction) {
     return 1 + direction.ordinal() * IndexLayout.MAX_LABEL_COUNT + label.getOrdinal();
+  }
+
+  public static boolean isListSection(int sectionId) {
+    return sectionId != ROW_SECTION && sectionId != OMISSIONS_SECTION;
   }
 
   public static IndexedLabel getListLabel(IndexLayout layout, int sectionId) {

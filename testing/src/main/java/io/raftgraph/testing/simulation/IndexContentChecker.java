@@ -34,6 +34,8 @@ import java.util.stream.IntStream;
 
 /** Compares the traversal indexes of a healed cluster with the replicas. */
 final class IndexContentChecker {
+  private static final String OMITTED = "omitted";
+
   private IndexContentChecker() {}
 
   /** Lists the indexes that are not ready, have an earlier layout, or lack a committed entry. */
@@ -75,13 +77,16 @@ final class IndexContentChecker {
                   Machine holder = cluster.getMachine(topology.getReplicaNodes(shard).getFirst());
                   Replica replica =
                       requireNonNull(requireNonNull(holder.process).findReplica(shard));
-                  List<String> expected = listRows(replica.getState().getGraph(), layout);
+                  List<String> expected = listRows(replica.getState().getGraph(), layout, reader);
                   List<String> actual = listRows(reader, shard, layout);
                   if (!expected.equals(actual)) {
                     throw new PromiseViolation(
                         "P2", process.machine, "has", actual, "in shard", shard, "for", expected);
                   }
                   cluster.coverage.add("index.compared_rows", actual.size());
+                  cluster.coverage.add(
+                      "index.omitted_edges",
+                      actual.stream().filter(row -> row.endsWith(OMITTED + "]")).count());
                 }
                 return true;
               });
@@ -116,8 +121,13 @@ final class IndexContentChecker {
     }
   }
 
-  /** Returns the rows by vertex, each list in its order. */
-  private static List<String> listRows(GraphView graph, IndexLayout layout) {
+  /**
+   * Returns the rows by vertex, each list in its order. The edges that {@code reader} omits within
+   * its bound come last, as {@link #OMITTED}.
+   */
+  private static List<String> listRows(GraphView graph, IndexLayout layout, IndexReader reader) {
+    IndexedEdgeCursor edges = new IndexedEdgeCursor(reader);
+    List<Runnable> omissions = new ArrayList<>();
     SortedMap<String, List<String>> rowsByList = new TreeMap<>();
     for (RowCursor rows = new RowCursor(graph, new byte[0]); rows.next(); ) {
       IndexedLabel label =
@@ -130,11 +140,17 @@ final class IndexContentChecker {
       String properties = describeProperties(label, rows.properties(), label.isWhole());
       if (rows.isVertex()) {
         addRow(rowsByList, rows.vertex(), "", rows.version(), properties);
+        continue;
+      }
+      String list = label.getName().toUtf8String() + " " + rows.direction();
+      if (isOmitted(rows, label, reader, edges)) {
+        Slice owner = rows.vertex().copy();
+        omissions.add(() -> addRow(rowsByList, owner, list, OMITTED));
       } else {
         addRow(
             rowsByList,
             rows.vertex(),
-            label.getName().toUtf8String() + " " + rows.direction(),
+            list,
             rows.neighbor().toUtf8String(),
             rows.key().toUtf8String(),
             rows.timestampMs(),
@@ -142,7 +158,21 @@ final class IndexContentChecker {
             properties);
       }
     }
+    omissions.forEach(Runnable::run);
     return rowsByList.values().stream().flatMap(List::stream).toList();
+  }
+
+  /** Edges at the bound itself may be stored or omitted. */
+  private static boolean isOmitted(
+      RowCursor rows, IndexedLabel label, IndexReader reader, IndexedEdgeCursor edges) {
+    edges.open(reader.findVertex(rows.vertex()), label, rows.direction());
+    boolean isOmitted = edges.getOmittedEdges().reaches(rows.timestampMs());
+    while (isOmitted && edges.next()) {
+      isOmitted =
+          !edges.key().equals(rows.key())
+              || !encodeId(reader, edges.neighbor()).equals(rows.neighbor());
+    }
+    return isOmitted;
   }
 
   private static List<String> listRows(IndexReader reader, int shard, IndexLayout layout) {
@@ -174,6 +204,9 @@ final class IndexContentChecker {
                 edges.timestampMs(),
                 label.isWhole() ? edges.version() : 0,
                 describeProperties(label, edges.properties(), true));
+          }
+          for (long count = edges.getOmittedEdges().getCount(); count > 0; count--) {
+            addRow(rowsByList, id, label.getName().toUtf8String() + " " + direction, OMITTED);
           }
         }
       }

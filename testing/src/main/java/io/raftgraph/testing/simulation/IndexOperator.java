@@ -30,7 +30,7 @@ final class IndexOperator {
     coverageChecker = new IndexCoverageChecker(cluster, thinkTimeNs);
     if (cluster.profile.hasIndex()) {
       changesDeclaration = scheduler.drawChance(0.3);
-      applySchema(Workload.createIndexSchema(true, List.of("out", "in")));
+      applySchema(drawNewestCount(Workload.createIndexSchema(true, List.of("out", "in"))));
       coverageChecker.start();
     }
   }
@@ -73,6 +73,24 @@ final class IndexOperator {
         });
   }
 
+  /** Sometimes limits the lists of {@code schema} to their newest edges. */
+  private Schema drawNewestCount(Schema schema) {
+    if (!scheduler.drawChance(0.25)) {
+      return schema;
+    }
+    int count = scheduler.drawElement(List.of(1, 2, 4, 8));
+    Schema.Builder limited = schema.toBuilder();
+    schema
+        .getTraversalIndex()
+        .getEdgesMap()
+        .forEach(
+            (label, edges) ->
+                limited
+                    .getTraversalIndexBuilder()
+                    .putEdges(label, edges.toBuilder().setNewest(count).build()));
+    return limited.build();
+  }
+
   private void changeDeclaration() {
     if (changesDeclaration) {
       Schema schema =
@@ -80,7 +98,9 @@ final class IndexOperator {
               scheduler.drawChance(0.5),
               scheduler.drawElement(List.of(List.of("out"), List.of("out", "in"))));
       applySchema(
-          scheduler.drawChance(0.2) ? schema.toBuilder().clearTraversalIndex().build() : schema);
+          scheduler.drawChance(0.2)
+              ? schema.toBuilder().clearTraversalIndex().build()
+              : drawNewestCount(schema));
     }
   }
 }

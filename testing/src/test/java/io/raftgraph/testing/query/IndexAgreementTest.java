@@ -66,6 +66,7 @@ final class IndexAgreementTest {
                 Stream.of(
                     Arguments.of(seed, Named.of("complete", IndexSchemas.COMPLETE), 1024, 65),
                     Arguments.of(seed + 1000, Named.of("complete", IndexSchemas.COMPLETE), 18, 40),
+                    Arguments.of(seed + 4000, Named.of("newest", IndexSchemas.NEWEST), 1024, 30),
                     Arguments.of(seed + 2000, Named.of("partial", IndexSchemas.PARTIAL), 1024, 3),
                     Arguments.of(
                         seed + 3000,

@@ -53,6 +53,20 @@ final class IndexSchemas {
             'used': {'directions': ['out', 'in'], 'whole_edges': true}}
           """);
 
+  /** Has only a few of each vertex's outgoing edges. */
+  static final Schema NEWEST =
+      parseSchema(
+          """
+          'vertices': {
+            'account': ['amount', 'channel', 'flag', 'score'],
+            'ip': ['amount', 'channel', 'flag', 'score']},
+          'edges': {
+            'transfer': {'directions': ['out', 'in'], 'whole_edges': true, 'newest': 3},
+            'used': {'directions': ['out', 'in'], 'properties': ['amount'], 'whole_edges': true,
+                     'newest': 5},
+            'paid': {'directions': ['out', 'in'], 'whole_edges': true}}
+          """);
+
   private IndexSchemas() {}
 
   private static Schema parseSchema(String index) {

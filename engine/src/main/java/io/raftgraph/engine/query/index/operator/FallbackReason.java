@@ -6,6 +6,8 @@ public enum FallbackReason {
   NOT_READY,
   /** The read needs something that the schema's {@code traversal_index} does not declare. */
   UNCOVERED,
+  /** The read needs edges that are older than the {@code newest} ones of the declaration. */
+  OLDER_EDGES,
   /** The read needs more work than a loop does without yielding, or more than its budget. */
   TOO_LARGE,
   /** The read aggregates a long window, for which the shard has summaries. */

@@ -35,12 +35,21 @@ final class ListMerge {
       IndexStep.EdgeList list = lists[index];
       cursors[index].open(
           Math.max(vertex, IndexReader.NO_VERTEX), list.label(), list.direction(), fromMs, toMs);
-      degree += cursors[index].degree();
+      degree += cursors[index].degree() + cursors[index].getOmittedEdges().getCount();
     }
     return degree;
   }
 
-  /** Returns the number of edges in the window. Call it before {@link #nextList}. */
+  /** Throws a {@link FallbackException} unless the lists have all edges from {@code fromMs} on. */
+  void requireEdgesFrom(long fromMs) {
+    for (int index = 0; index < listCount; index++) {
+      if (cursors[index].getOmittedEdges().reaches(fromMs)) {
+        throw new FallbackException(FallbackReason.OLDER_EDGES);
+      }
+    }
+  }
+
+  /** Returns the number of stored edges in the window. Call it before {@link #nextList}. */
   long countEdges() {
     long count = 0;
     for (int index = 0; index < listCount; index++) {

@@ -95,6 +95,8 @@ final class StepScanner {
             ? appendMatches(step, vertex, maxCount)
             : appendCandidates(step, vertex, maxCount);
     int droppedCount = matchCount == maxCount ? 1 : 0;
+    merge.requireEdgesFrom(
+        droppedCount > 0 ? selected.getTimestampMs(selected.size() - 1) : fromMs);
     selected.truncate(selected.size() - droppedCount);
     budget.addExaminedEdges(countsWindow ? 0 : examinedCount - droppedCount);
     return droppedCount > 0 ? EdgeListReader.LIMITED : EdgeListReader.COMPLETE;
@@ -113,6 +115,7 @@ final class StepScanner {
       return true;
     }
     merge.open(vertex, step.lists, window.fromMs(), window.toMs());
+    merge.requireEdgesFrom(window.fromMs());
     long count = merge.countEdges();
     budget.addExaminedEdges(Math.min(count, step.maxDegree));
     return count > step.maxDegree;

@@ -67,5 +67,8 @@ final class IndexEdgeGet implements IndexPlan {
         return;
       }
     }
+    if (list.getOmittedEdges().getCount() > 0) {
+      throw new FallbackException(FallbackReason.OLDER_EDGES);
+    }
   }
 }
