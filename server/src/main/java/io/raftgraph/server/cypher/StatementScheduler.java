@@ -6,16 +6,20 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Keeps long statements from taking the cores of the event loops. While the cluster has live
- * traffic, few of them compute at once, in turns of one time slice, and pause as background work
- * does. Thread-safe.
+ * traffic, they share an eighth of those cores in turns of one time slice, and slow down further as
+ * background work does. Thread-safe.
  */
 final class StatementScheduler {
   private static final int LOOPS_PER_PERMIT = 8;
 
   private final Semaphore permits;
 
+  /** The part of the time in which a permit is used. Below 1 on a node with few loops. */
+  private final double maxShare;
+
   StatementScheduler(int loopCount) {
     permits = new Semaphore(Math.max(1, loopCount / LOOPS_PER_PERMIT), /* fair= */ true);
+    maxShare = Math.min(1, (double) loopCount / LOOPS_PER_PERMIT);
   }
 
   /** The turns of one statement. Confined to its thread. */
@@ -44,7 +48,7 @@ final class StatementScheduler {
     void end() throws InterruptedException {
       if (hasPermit) {
         long nowNs = getNowNs();
-        double share = engine.getBackgroundShare().getShare(nowNs);
+        double share = maxShare * engine.getBackgroundShare().getShare(nowNs);
         TimeUnit.NANOSECONDS.sleep((long) ((double) (nowNs - startNs) * (1 / share - 1)));
         release();
       }
