@@ -68,6 +68,7 @@ public final class NodeCypherService implements CypherService {
   public NodeCypherService(Settings settings, Authenticator authenticator, MeterRegistry registry) {
     this.authenticator = authenticator;
     loopCount = settings.get(ServerSettings.EVENT_LOOPS);
+    ThreadScheduling.createCarrierPool();
     scheduler = new StatementScheduler(loopCount);
     maxTimeout = settings.get(CypherSettings.MAX_TIMEOUT);
     // A statement that runs alone must reach its own limit first, so that its error is not retried.

@@ -48,6 +48,14 @@ public final class ThreadScheduling {
   private ThreadScheduling() {}
 
   /**
+   * Creates the scheduler of virtual threads. It has one carrier for each CPU of the thread that
+   * first needs it, which must therefore not be an event loop.
+   */
+  public static void createCarrierPool() {
+    Thread.startVirtualThread(() -> {});
+  }
+
+  /**
    * Undoes, once per carrier, what the carrier of the calling virtual thread has inherited from the
    * event loop that caused its start: one CPU, and a short time slice.
    */
