@@ -94,7 +94,7 @@ Every figure below is from its entry, which has the machine, the load and the no
 | [vertex-filters](vertex-filters.md) | Why do vertex filters cost so much? | Cache rows, claim once per shard, and learn the number of candidates | 14 to 20% of a `production` check, by the first two |
 | [batch-executor](batch-executor.md) | Should one executor run a cycle's traversals together? | No; plans are cached with their windows as parameters | None: it would save at most 7 of 147 µs |
 | [cypher-front-end](cypher-front-end.md) | How does Cypher run, and batch its subqueries? | Blocking code for virtual threads; rows carry their outer row's index | Two hops take 2 calls instead of 11 |
-| [bolt](bolt.md) | Where does Bolt listen, and what does a check in Cypher cost? | No default port; one virtual thread per connection | See the entry |
+| [bolt](bolt.md) | Where does Bolt listen, and what does a check in Cypher cost? | No default port; one virtual thread per connection; one quorum round per statement | 2.3 times the native CPU and 3.0 times the checks of Neo4j, in single runs; both targets are missed |
 
 ## The traversal index
 
