@@ -65,5 +65,22 @@ encoding and recording it take a few: the rest is gRPC, TLS and loopback TCP. Th
 Sending consecutive payments through one client would fill its packets. That was rejected, because the nodes would no longer see 60 independent clients.
 What remains is a cheaper transport in the client, or a second generator machine.
 
+### An attempt to halve it
+
+**It failed: the kept changes save about 8%.** A profile at 9,000 payments/s is flat: 25% in reading sockets through TLS, HTTP/2 and gRPC, 16% in writing them, 16% in decoding and hashing answers, 7% in encoding requests,
+6% in routing them, 6% in the consumers' handlers, and 3.5% in looking for slow calls. On `box` at 25,000/s the generator took 231 us per payment on a quiet host, and 168 with a backlog, so much of it is paid per wake-up and packet.
+
+| Attempt | Result, on a shared machine | Kept |
+|---|---|---|
+| The consumers' threads wake at most every 4 ms (`pollInterval` of `ClientThreads`) | 37% of their CPU and 7% of the generator's, in ten pairs of windows of one run | Yes |
+| All threads wake at most every 0.5 ms; 1 ms | 5%; 13%, in nine windows each. A request would take about that interval longer, and write p99 is the tightest limit | As the option |
+| The search for slow calls skips the answered slots | It was 0.9% of the profile; not measured afterwards | Yes |
+| The clients of a thread send on one grid of 1 ms; 2 ms | About 8% and 5% more CPU, in ten windows each. The cause is unknown | No |
+| The JVM's default inlining and trap limits | 7 to 8% relative to the servers' CPU, in two pairs of runs. A failover would discard compiled code | No |
+| That, with huge pages and the parallel collector or G1 | 16 to 19%, but pauses of 10 to 20 ms on `box` with a young generation of 512 MiB, on a host with steal | No |
+| A core for each request thread | Nothing visible, in two runs with 7 and 14% steal | No |
+
+The generator's stalls came from the host. With 0.4% steal, 99.9% of the payments were sent within 7 ms, and no check was late. With 41%, that was 145 ms, and safepoints took up to 50 ms.
+
 Checking took 96 us of CPU per `production` payment in a run of 260,000, half of it for the accounts that share a device. That extrapolates to a minute on 32
 cores for five minutes at 60,000/s.

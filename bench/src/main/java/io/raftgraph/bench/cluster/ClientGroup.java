@@ -12,7 +12,12 @@ public final class ClientGroup implements AutoCloseable {
   private final List<RaftGraphClient> clients = new ArrayList<>();
 
   public ClientGroup(ClientBuilder builder, int clientCount, int threadCount) {
-    threads = new ClientThreads(threadCount);
+    this(builder, clientCount, new ClientThreads(threadCount));
+  }
+
+  /** Takes over {@code threads}. */
+  public ClientGroup(ClientBuilder builder, int clientCount, ClientThreads threads) {
+    this.threads = threads;
     try {
       for (int i = 0; i < clientCount; i++) {
         clients.add(builder.setThreads(threads).connect());

@@ -15,6 +15,7 @@ import io.raftgraph.bench.load.Schedule;
 import io.raftgraph.bench.workload.DataSet;
 import io.raftgraph.bench.workload.Workload;
 import io.raftgraph.client.ClientBuilder;
+import io.raftgraph.client.ClientThreads;
 import io.raftgraph.client.RaftGraphClient;
 import io.raftgraph.protocol.v1.AccessRole;
 import io.raftgraph.protocol.v1.ApplySchemaRequest;
@@ -36,6 +37,11 @@ import org.neo4j.driver.Driver;
 public final class BenchmarkSession implements Closeable {
   private static final Duration LOAD_TIMEOUT = Duration.ofMinutes(2);
   private static final String LOADER_PURPOSE = "loader";
+  private static final String CONSUMER_PURPOSE = "consumer";
+
+  /** Counts as delivery latency. Requests have none, because their limits are ten times tighter. */
+  private static final Duration CONSUMER_POLL_INTERVAL = Duration.ofMillis(4);
+
   private static final long MAX_IN_FLIGHT_BYTES = 256L << 20;
   private static final int MAX_DEFAULT_THREADS = 8;
   private static final int PRODUCTION_CLIENT_COUNT = 60;
@@ -227,7 +233,7 @@ public final class BenchmarkSession implements Closeable {
   List<RaftGraphClient> getConsumerClients() {
     int setCount = Math.max(1, options.generator().getSize(options.consumerSetCount()));
     return getClients(
-        "consumer",
+        CONSUMER_PURPOSE,
         setCount * options.consumersPerSet(),
         Math.max(1, isFullFanout() ? getThreadCount() / 2 : getThreadCount() / 4),
         LatencySeries.FAILURE_LATENCY,
@@ -246,7 +252,9 @@ public final class BenchmarkSession implements Closeable {
                         .setTimeout(timeout)
                         .setMaxInFlightBytes(MAX_IN_FLIGHT_BYTES),
                     clientCount,
-                    threadCount))
+                    new ClientThreads(
+                        threadCount,
+                        purpose.equals(CONSUMER_PURPOSE) ? CONSUMER_POLL_INTERVAL : Duration.ZERO)))
         .getClients();
   }
 
