@@ -46,3 +46,5 @@ The other four were ring searches that ended in an error; the one inspected was 
 
 On nine cores and scale 0.002, one run gave 1,834 and 1,826 checks/s for Neo4j, and 4,772 and 5,514 for raftgraph, with 16 and 64 sessions: **3.0 times, against a target of 5**.
 The driver had three cores. Neo4j reads and sorts a whole edge list for the newest few, so larger data should widen the gap; that was not measured.
+
+All figures of raftgraph above predate a fix to the virtual-thread scheduler, which on these pinned nodes ran every statement on one carrier thread.
