@@ -31,8 +31,6 @@ public final class MissingPages {
 
   /** What one thread does at a miss. */
   static final class ThreadState {
-    private final ReadAhead readAhead = new ReadAhead();
-
     /** Present within {@link #tryRead}. */
     @Nullable MissingPages collector;
 
@@ -42,7 +40,7 @@ public final class MissingPages {
         ranges.forEach(collector::addRange);
         throw new AbortException();
       }
-      loadRanges(ranges.stream().map(range -> extendRange(range, readAhead)).toList());
+      loadRanges(ranges.stream().map(range -> extendRange(range, range.file.readAhead)).toList());
     }
   }
 

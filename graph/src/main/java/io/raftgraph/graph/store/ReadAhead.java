@@ -2,7 +2,7 @@ package io.raftgraph.graph.store;
 
 /**
  * Decides how many bytes to read at a page miss: only the missing range for a lookup, and a growing
- * window for each sequential scan. Not thread-safe.
+ * window for each sequential scan. Thread-safe.
  */
 final class ReadAhead {
   static final int MAX_WINDOW_BYTES = 4 << 20;
@@ -20,7 +20,7 @@ final class ReadAhead {
   private int nextIndex;
 
   /** Returns the bytes to read from {@code offset} on, which are at least {@code length}. */
-  long selectLength(long offset, long length) {
+  synchronized long selectLength(long offset, long length) {
     for (int index = 0; index < WINDOW_COUNT; index++) {
       long end = starts[index] + lengths[index];
       if (lengths[index] > 0

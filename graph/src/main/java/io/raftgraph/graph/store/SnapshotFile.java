@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe. Loading needs no reference to the snapshot, and does nothing after the unmapping.
  */
 final class SnapshotFile {
+  /** For the readers that wait for their pages. */
+  final ReadAhead readAhead = new ReadAhead();
+
   private final String path;
   private final MemorySegment content;
   private final PageCache pageCache;
