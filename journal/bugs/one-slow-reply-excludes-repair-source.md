@@ -5,3 +5,4 @@
 - Cause: a source's rate is that of its last reply. After one pause the source got no request, and so no better rate, for 30 s.
 - Fix: it is avoided for five latencies, and twice as long after each retry that is slow too.
 - Test: `SourceWindowTest`. A simulated stall of the follower did not reproduce it.
+- The process test still failed once at a load above 50, where a follower can be slow repeatedly. It now leaves out the bytes that `repair_diverted_bytes_total` counts; `RepairSourceTest` checks the whole share in virtual time.

@@ -140,6 +140,9 @@ final class SourceSet {
     if (isLeader(source)) {
       requestsSinceLeaderRequest = 0;
     }
+    boolean isDiverted =
+        isLeader(source)
+            && candidates.stream().anyMatch(other -> !isLeader(other) && isBottleneck(other));
     source.inFlightCount++;
     LongConsumer tryOtherSource =
         backoffNs -> {
@@ -164,6 +167,11 @@ final class SourceSet {
                   source.inFlightCount--;
                   if (reply.content().limit() > 0) {
                     recordRate(source, request, loop.getNowNs() - submitTimeNs);
+                  }
+                  if (isDiverted) {
+                    loop.getMeterRegistry()
+                        .counter("raftgraph.repair.diverted.bytes")
+                        .increment(reply.getSentBytes());
                   }
                   acceptReply(request, source, reply, tryOtherSource);
                 },

@@ -36,8 +36,11 @@ class RepairIT {
       if (fixture.getCounter(follower, "node.slow.periods")
               + fixture.getCounter(leader, "node.slow.periods")
           == 0) {
-        assertThat(fixture.getCounter(leader, "repair.sent.bytes"))
-            .isLessThan(fixture.getCounter(receiver, "repair.received.bytes") / 2);
+        // The leader also takes over while the follower's replies are much slower than its own.
+        double divertedBytes = fixture.getCounter(receiver, "repair.diverted.bytes");
+        assertThat(fixture.getCounter(leader, "repair.sent.bytes") - divertedBytes)
+            .isLessThan(
+                (fixture.getCounter(receiver, "repair.received.bytes") - divertedBytes) / 2);
       }
     }
   }
