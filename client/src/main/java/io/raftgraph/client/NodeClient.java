@@ -15,7 +15,10 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class NodeClient implements AutoCloseable {
   private final ClientBuilder builder;
   private final long timeoutMs;
-  private final ClientThreads threads = new ClientThreads(1);
+
+  /** Each thread starts with its first connection. */
+  private final ClientThreads threads = new ClientThreads(4);
+
   private final Map<String, ChannelPool> poolsByAddress = new ConcurrentHashMap<>();
 
   NodeClient(ClientBuilder builder) {

@@ -20,7 +20,7 @@ import java.util.stream.LongStream;
 public record ChainReader(ObjectStore store, Chain chain) {
   private static final int MAX_SKIPPED_COUNT = 16;
   private static final int MAX_CONCURRENT_READS = 8;
-  private static final int RANGE_BYTES = 2 << 20;
+  private static final int RANGE_BYTES = 1 << 20;
 
   /** Receives consecutive parts of a file. */
   @FunctionalInterface

@@ -11,13 +11,16 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options of {@code backup --follow}, and its steps. */
 final class FollowOptions {
   private static final long MIN_LOG_BYTES = 16 << 20;
+  private static final Duration DEFAULT_RETENTION = Duration.ofDays(7);
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
   private static final Duration MAX_PRUNE_INTERVAL = Duration.ofMinutes(10);
 
@@ -30,8 +33,9 @@ final class FollowOptions {
   @Option(
       names = "--keep",
       paramLabel = "DURATION",
-      description = "How far back the archive can be restored. Older data is deleted. Default: 7d.")
-  Duration retention = Duration.ofDays(7);
+      description =
+          "How far back the archive can be restored. Older data is deleted. Default: 7d with --follow; without it, nothing is deleted.")
+  @Nullable Duration keptDuration;
 
   @Option(
       names = "--snapshot-interval",
@@ -54,6 +58,7 @@ final class FollowOptions {
   /** Without {@code --follow}, returns once the archive can restore the time of this call. */
   void runArchiver(StoreOptions location, ClientOptions connection, OutputOptions output)
       throws IOException, InterruptedException {
+    Duration retention = Objects.requireNonNullElse(keptDuration, DEFAULT_RETENTION);
     if (Stream.of(retention, snapshotInterval, interval, reportInterval)
         .anyMatch(duration -> duration.toMillis() < 10)) {
       throw output.createUsageError(
@@ -92,7 +97,9 @@ final class FollowOptions {
               }
             });
         steps.awaitCompletion();
-        pruneArchive(archiver, steps);
+        if (keptDuration != null) {
+          pruneArchive(archiver, steps);
+        }
         steps.printLag(getTimeMs.getAsLong());
       }
     }

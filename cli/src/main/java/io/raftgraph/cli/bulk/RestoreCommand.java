@@ -166,10 +166,13 @@ public final class RestoreCommand implements Callable<Integer> {
           "node %d is already in a cluster, but an archive is restored onto empty nodes, instead of 'admin init'. To load it into a running cluster, or one with another shard count, use 'raftgraph backup extract'"
               .formatted(node.getNode().getId()));
     }
-    if (node.getMaxFeatureLevel() < point.featureLevel()) {
+    if (node.getMaxFeatureLevel() < point.last().getFeatureLevel()) {
       throw new CommandException(
           "the archive has feature level %d, but node %d supports only %d; upgrade it"
-              .formatted(point.featureLevel(), node.getNode().getId(), node.getMaxFeatureLevel()));
+              .formatted(
+                  point.last().getFeatureLevel(),
+                  node.getNode().getId(),
+                  node.getMaxFeatureLevel()));
     }
   }
 

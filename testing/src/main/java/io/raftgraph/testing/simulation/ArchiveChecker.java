@@ -81,10 +81,9 @@ final class ArchiveChecker {
 
   /** {@code isExact} tells whether the point must also lack all later entries. */
   void checkPoint(RestorePoint point, boolean isExact) {
-    checkRanges(ChainReader.listEnds(point.whole()), point.tail());
-    checkCut(point.listEnds(), point.timeMs());
+    checkCut(point.ends(), point.timeMs());
     for (int shard = 0; isExact && !cluster.hasReadWrongClock && shard <= shardCount; shard++) {
-      for (Entry entry : listEntries(shard, point.listEnds().get(shard))) {
+      for (Entry entry : listEntries(shard, point.ends().get(shard))) {
         if (entry.type() == Entry.COMMAND
             && new EntryReader().wrap(entry.payload()).loggedTimeMs()
                 > point.timeMs() + TOLERANCE_MS) {

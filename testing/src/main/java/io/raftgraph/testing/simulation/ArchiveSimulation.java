@@ -202,7 +202,7 @@ final class ArchiveSimulation {
             targetProfile,
             cluster.coverage,
             (created, _) -> restoreFiles(point, mode, created))) {
-      target.logEvent("restored " + point.listEnds());
+      target.logEvent("restored " + point.ends());
       Clients clients = new Clients(target);
       FaultInjector faults = new FaultInjector(target);
       clients.workload.continueRequestIds(simulation.clients.workload);
@@ -241,8 +241,7 @@ final class ArchiveSimulation {
       var _ = RestoreFounding.prepareReplicas(disk, target.settings, map).orElseThrow();
       String directory = ShardLog.getDirectory(shard);
       SnapshotId snapshot = requireNonNull(new SnapshotFiles(disk, directory).getLatest());
-      List<Entry> entries =
-          new ArrayList<>(checker.listEntries(shard, point.listEnds().get(shard)));
+      List<Entry> entries = new ArrayList<>(checker.listEntries(shard, point.ends().get(shard)));
       try (SegmentLog log =
           new SegmentRecovery(disk, directory, snapshot.index(), snapshot.term())
               .open(new SegmentLog.Environment(disk, 1 << 20, Runnable::run, _ -> {}), false)) {

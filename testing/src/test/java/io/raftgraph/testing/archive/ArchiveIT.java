@@ -11,6 +11,8 @@ import io.raftgraph.bulk.archive.store.DirectoryStore;
 import io.raftgraph.bulk.archive.store.ObjectStore;
 import io.raftgraph.bulk.archive.store.S3Store;
 import io.raftgraph.cli.cluster.LocalNode;
+import io.raftgraph.cli.common.ClientCredentials;
+import io.raftgraph.cli.security.LoopbackSecurity;
 import io.raftgraph.client.Elements;
 import io.raftgraph.client.Mutations;
 import io.raftgraph.client.RaftGraphClient;
@@ -29,9 +31,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -109,6 +114,89 @@ class ArchiveIT {
     }
   }
 
+  @Test
+  void singleReplicaRestoresEntriesThatExceedOnePart() {
+    String location = "--dir=" + directory.resolve("archive");
+    Random random = new Random(1);
+    RecordedGraph history;
+    List<Long> requiredSequences;
+    try (TestCluster source =
+        TestCluster.start(
+            directory.resolve("source"), options -> options.setNodeCount(1).setShardCount(2))) {
+      IntConsumer putLargeVertex =
+          number -> {
+            byte[] value = new byte[750_000];
+            random.nextBytes(value);
+            source
+                .getClient()
+                .write(
+                    Mutations.putVertex(
+                        Elements.createVertexId("document", "d" + number),
+                        Map.of("text", Base64.getEncoder().encodeToString(value))));
+          };
+      IntStream.range(0, 6).forEach(putLargeVertex);
+      assertThat(directory.resolve("archive").resolve(ArchiveFormat.CHAINS).toFile().mkdirs())
+          .isTrue();
+      source.runCommand("backup", location).requireSuccess();
+      // The entry of an update has both values, and so exceeds one request's part.
+      IntStream.range(0, 4).forEach(putLargeVertex);
+      source.runCommand("backup", location).requireSuccess();
+      requiredSequences = RecordedGraph.readLastSequences(source);
+      history = RecordedGraph.read(source);
+    }
+    try (TestCluster target =
+        TestCluster.start(
+            directory.resolve("target"), options -> options.setEmpty(true).setNodeCount(1))) {
+      target.runCommand("restore", location).requireSuccess();
+      target.killNodes(1);
+      target.startNodes(1);
+      target.awaitComplete();
+      history.assertIsContinuedBy(target, requiredSequences, Instant.now());
+    }
+  }
+
+  @Test
+  void restoredClusterAcceptsItsOwnRootTokenAndNoArchivedOne() throws IOException {
+    String location = "--dir=" + directory.resolve("archive");
+    LoopbackSecurity sourceSecurity =
+        LoopbackSecurity.create(Files.createDirectory(directory.resolve("source-keys")));
+    LoopbackSecurity targetSecurity =
+        LoopbackSecurity.create(Files.createDirectory(directory.resolve("target-keys")));
+    try (TestCluster source = startSecureNode("source", sourceSecurity, false)) {
+      source.getClient().write(Mutations.putVertex(ACCOUNT, Map.of("risk", 1L)));
+      var _ = source.getLauncher().runCommand("admin", "token", "create", "reader", "--roles=read");
+      assertThat(directory.resolve("archive").resolve(ArchiveFormat.CHAINS).toFile().mkdirs())
+          .isTrue();
+      var _ = source.getLauncher().runCommand("backup", location);
+    }
+    try (TestCluster target = startSecureNode("target", targetSecurity, true)) {
+      var _ = target.getLauncher().runCommand("restore", location);
+
+      assertThat(target.getClient().get(ACCOUNT).getPropertiesCount()).isEqualTo(1);
+      assertThat(target.getLauncher().runCommand("admin", "token", "list"))
+          .doesNotContain("reader");
+      ClientCredentials archived =
+          new ClientCredentials(
+              targetSecurity.credentials().caCertificate(), sourceSecurity.credentials().token());
+      assertThatThrownBy(
+              () -> archived.createClientBuilder(target.getLauncher().getGrpcAddresses()).connect())
+          .hasMessageContaining("UNAUTHENTICATED");
+    }
+  }
+
+  private TestCluster startSecureNode(String name, LoopbackSecurity security, boolean isEmpty) {
+    return TestCluster.start(
+        directory.resolve(name),
+        options -> {
+          options
+              .setNodeCount(1)
+              .setShardCount(1)
+              .setEmpty(isEmpty)
+              .setCredentials(security.credentials());
+          security.settings().forEach(options::putSetting);
+        });
+  }
+
   private void assertRefusals(TestCluster target, String location, String until)
       throws IOException {
     assertFails(
@@ -120,7 +208,7 @@ class ArchiveIT {
     ChainReader chain = archive.listChains().getFirst();
     long lastNumber =
         RestorePoint.findAt(archive, Instant.parse(until.split("=", 2)[1]).toEpochMilli())
-            .whole()
+            .last()
             .getNumber();
     for (String key :
         List.of(

@@ -21,7 +21,7 @@ import java.util.stream.Stream;
  * all replicas, and sends only what a node lacks, so it also resumes.
  */
 final class FileTransfer {
-  private static final int MAX_CONCURRENT_SNAPSHOTS = 12;
+  private static final int MAX_CONCURRENT_SNAPSHOTS = 16;
   private static final int MAX_CONCURRENT_READS = 32;
 
   /** A node writes the logs of different shards in this many concurrent calls. */
@@ -90,7 +90,7 @@ final class FileTransfer {
   private boolean needsSnapshot(TargetNode node, int shard) {
     List<ArchivedSnapshot> snapshots = point.listSnapshots(shard);
     return node.getLastIndex(shard) < getIndex(snapshots.get(Math.max(0, snapshots.size() - 2)))
-        || node.getLastIndex(shard) > point.tail().get(shard).getEnd().getIndex();
+        || node.getLastIndex(shard) > point.ends().get(shard).getIndex();
   }
 
   private ArchivedSnapshot getSnapshot(int shard) {
@@ -106,7 +106,7 @@ final class FileTransfer {
   }
 
   private List<SnapshotCopy> listCopies(BiPredicate<TargetNode, Integer> isSelected) {
-    return IntStream.range(0, point.tail().size())
+    return IntStream.range(0, point.ends().size())
         .mapToObj(
             shard ->
                 new SnapshotCopy(
@@ -136,7 +136,7 @@ final class FileTransfer {
   /** Returns the last increment that all nodes have, once they have their snapshots. */
   private Increment findStart() {
     long[] indexes =
-        IntStream.range(0, point.tail().size())
+        IntStream.range(0, point.ends().size())
             .mapToLong(
                 shard ->
                     listHolders(shard)
@@ -148,35 +148,34 @@ final class FileTransfer {
                         .min()
                         .orElse(Long.MAX_VALUE))
             .toArray();
-    return chain.findStart(point.whole().getNumber(), shard -> indexes[shard]);
+    return chain.findStart(point.last().getNumber(), shard -> indexes[shard]);
   }
 
   /** {@code handler} receives consecutive steps, and the positions before the first of them. */
   private void readLog(
       Increment start, BiConsumer<List<LogPoint>, List<List<Increment.Range>>> handler) {
-    Increment whole = point.whole();
+    Increment last = point.last();
     Increment previous = start;
     int windowSize = 1;
-    while (previous.getNumber() < whole.getNumber()) {
+    while (previous.getNumber() < last.getNumber()) {
       List<Long> numbers =
           LongStream.rangeClosed(
                   previous.getNumber() + 1,
-                  Math.min(whole.getNumber(), previous.getNumber() + windowSize))
+                  Math.min(last.getNumber(), previous.getNumber() + windowSize))
               .boxed()
               .toList();
       List<Increment> window =
           tasks.mapItems(
               numbers,
               MAX_CONCURRENT_READS,
-              number -> number == whole.getNumber() ? whole : chain.readIncrement(number));
+              number -> number == last.getNumber() ? last : chain.readIncrement(number));
       handler.accept(
-          ChainReader.listEnds(previous), window.stream().map(Increment::getRangesList).toList());
+          ChainReader.listEnds(previous), window.stream().map(point::trimRanges).toList());
       previous = window.getLast();
       int maxBytes = window.stream().mapToInt(Increment::getSerializedSize).max().orElseThrow();
       windowSize =
           Math.clamp(
               MAX_WINDOW_BYTES / maxBytes, 1, Math.min(2 * windowSize, MAX_CONCURRENT_READS));
     }
-    handler.accept(ChainReader.listEnds(whole), List.of(point.tail()));
   }
 }

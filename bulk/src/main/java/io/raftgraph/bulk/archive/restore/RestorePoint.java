@@ -17,13 +17,11 @@ import java.util.stream.Collectors;
 /**
  * A consistent cut of an archive.
  *
- * @param whole the last increment that the cut contains wholly
- * @param tail by group: the cut, and the records between {@code whole} and it
+ * @param last an increment whose cut is nowhere before this one
+ * @param ends by group: the cut
  * @param timeMs the cut has every write that was acknowledged before this time
- * @param featureLevel the highest level of its entries
  */
-public record RestorePoint(
-    ChainReader chain, Increment whole, List<Increment.Range> tail, long timeMs, int featureLevel) {
+public record RestorePoint(ChainReader chain, Increment last, List<LogPoint> ends, long timeMs) {
 
   /** The times of one chain that can be restored. */
   public record TimeRange(ChainReader chain, Increment last, long earliestMs) {
@@ -83,11 +81,7 @@ public record RestorePoint(
 
   static RestorePoint fromIncrement(ChainReader chain, Increment increment) {
     return new RestorePoint(
-        chain,
-        increment,
-        new CutBuilder(ChainReader.listEnds(increment)).takeRanges(),
-        increment.getCompleteTimeMs(),
-        increment.getFeatureLevel());
+        chain, increment, ChainReader.listEnds(increment), increment.getCompleteTimeMs());
   }
 
   /**
@@ -104,6 +98,7 @@ public record RestorePoint(
             .orElseGet(() -> chain.findFirstRestorable(range.last()));
     CutBuilder cut = new CutBuilder(ChainReader.listEnds(whole));
     Increment increment = whole;
+    List<LogPoint> ends = ChainReader.listEnds(whole);
     while (increment.getCompleteTimeMs() < timeMs) {
       increment = chain.readIncrement(increment.getNumber() + 1);
       for (int shard = 0; shard < increment.getRangesCount(); shard++) {
@@ -112,8 +107,10 @@ public record RestorePoint(
         }
       }
       cut.advanceCut(timeMs);
+      // After an outage of the archiver, this loop reads all that it has caught up with.
+      ends = cut.takeRanges().stream().map(Increment.Range::getEnd).toList();
     }
-    return new RestorePoint(chain, whole, cut.takeRanges(), timeMs, increment.getFeatureLevel());
+    return new RestorePoint(chain, increment, ends, timeMs);
   }
 
   private static BulkException createEmptyError(Archive archive) {
@@ -122,21 +119,32 @@ public record RestorePoint(
             .formatted(archive.store().getLocation()));
   }
 
-  public List<LogPoint> listEnds() {
-    return tail.stream().map(Increment.Range::getEnd).toList();
+  /** Returns the ranges of {@code increment} without the records after the cut. */
+  List<Increment.Range> trimRanges(Increment increment) {
+    List<Increment.Range> ranges = new ArrayList<>();
+    for (int shard = 0; shard < ends.size(); shard++) {
+      Increment.Range range = increment.getRanges(shard);
+      long excessBytes = range.getEnd().getOffset() - ends.get(shard).getOffset();
+      int keptBytes = (int) Math.max(0, range.getRecords().size() - Math.max(0, excessBytes));
+      ranges.add(
+          excessBytes <= 0
+              ? range
+              : range.toBuilder()
+                  .setRecords(range.getRecords().substring(0, keptBytes))
+                  .setEnd(ends.get(shard))
+                  .build());
+    }
+    return ranges;
   }
 
   /** Returns the snapshots from which {@code shard} can be restored, oldest first. */
   List<ArchivedSnapshot> listSnapshots(int shard) {
-    return chain.listSnapshots(shard, tail.get(shard).getEnd().getIndex());
+    return chain.listSnapshots(shard, ends.get(shard).getIndex());
   }
 
   /** Returns an epoch above those of all archived entries. */
   public int getNextEpoch() {
     return 1
-        + listEnds().stream()
-            .mapToInt(end -> HistoryEpochs.getEpoch(end.getTerm()))
-            .max()
-            .orElseThrow();
+        + ends.stream().mapToInt(end -> HistoryEpochs.getEpoch(end.getTerm())).max().orElseThrow();
   }
 }

@@ -80,7 +80,7 @@ public final class Restorer {
     FinishRestoreRequest request =
         FinishRestoreRequest.newBuilder()
             .setNewClusterId(map.getClusterId())
-            .addAllEnds(point.listEnds())
+            .addAllEnds(point.ends())
             .setSuspendsTtls(mode == Mode.PROMOTION)
             .build();
     tasks.runForEach(nodes, nodes.size(), node -> node.finishFiles(request));

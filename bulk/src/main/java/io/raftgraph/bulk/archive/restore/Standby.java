@@ -55,18 +55,18 @@ public final class Standby {
       return true;
     }
     RestorePoint current = requireNonNull(point);
-    Increment next = current.chain().findIncrement(current.whole().getNumber() + 1).orElse(null);
+    Increment next = current.chain().findIncrement(current.last().getNumber() + 1).orElse(null);
     if (next == null) {
       return false;
     }
-    if (!continuesCut(next, current.listEnds())) {
+    if (!continuesCut(next, current.ends())) {
       // A power loss has dropped the last increment, and the archiver has written another one.
       needsSession = true;
       return true;
     }
     try {
       RestorePoint nextPoint = RestorePoint.fromIncrement(current.chain(), next);
-      restorer.createTransfer(nextPoint).copyLogs(current.whole());
+      restorer.createTransfer(nextPoint).copyLogs(current.last());
       point = nextPoint;
       return true;
     } catch (RuntimeException e) {
@@ -96,15 +96,15 @@ public final class Standby {
       RestorePoint latest = RestorePoint.findLatest(Archive.open(store));
       ChainReader chain = latest.chain();
       if (chain.chain().getId() != current.chain().chain().getId()
-          || !chain.isRestorable(current.whole())
-          || current.whole().getNumber() < chain.chain().getFirstIncrement()
-          || latest.whole().getNumber() - current.whole().getNumber() > MAX_BACKLOG_COUNT) {
+          || !chain.isRestorable(current.last())
+          || current.last().getNumber() < chain.chain().getFirstIncrement()
+          || latest.last().getNumber() - current.last().getNumber() > MAX_BACKLOG_COUNT) {
         needsSession = true;
         return;
       }
       try {
         restorer
-            .createTransfer(RestorePoint.fromIncrement(chain, current.whole()))
+            .createTransfer(RestorePoint.fromIncrement(chain, current.last()))
             .refreshSnapshots();
       } catch (RaftGraphException e) {
         needsSession = true;

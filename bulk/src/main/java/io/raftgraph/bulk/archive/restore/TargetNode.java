@@ -2,11 +2,13 @@ package io.raftgraph.bulk.archive.restore;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
 import io.grpc.MethodDescriptor;
 import io.raftgraph.bulk.BulkException;
 import io.raftgraph.bulk.archive.NodeCaller;
 import io.raftgraph.engine.archive.proto.Chain;
 import io.raftgraph.engine.archive.proto.Increment;
+import io.raftgraph.protocol.Limits;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.AppendRestoreLogRequest;
 import io.raftgraph.protocol.v1.BeginRestoreRequest;
@@ -20,11 +22,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 
 /** A node that receives files, and what it has of them. */
 final class TargetNode {
-  /** Well below the limit of a request. */
-  private static final int MAX_PART_BYTES = 2 << 20;
+  private static final int MAX_PART_BYTES = 1 << 20;
+
+  /** A node admits at least one and a half requests of the maximum size, and may refuse more. */
+  private static final int MAX_IN_FLIGHT_BYTES = Limits.MAX_REQUEST_BYTES * 3 / 2;
 
   private final NodeCaller caller;
   private final String address;
@@ -34,6 +39,7 @@ final class TargetNode {
   private final Map<Integer, Long> snapshotIndexes = new ConcurrentHashMap<>();
 
   private final Map<Integer, Long> lastIndexes = new ConcurrentHashMap<>();
+  private final Semaphore inFlightBytes = new Semaphore(MAX_IN_FLIGHT_BYTES, true);
   private volatile long sessionId;
 
   TargetNode(NodeCaller caller, String address, List<Integer> shards) {
@@ -170,7 +176,9 @@ final class TargetNode {
   }
 
   @CanIgnoreReturnValue
-  private <Q, R> R callNode(MethodDescriptor<Q, R> method, Q request) {
+  private <Q extends MessageLite, R> R callNode(MethodDescriptor<Q, R> method, Q request) {
+    int byteCount = Math.min(request.getSerializedSize(), MAX_IN_FLIGHT_BYTES);
+    inFlightBytes.acquireUninterruptibly(byteCount);
     try {
       return caller.callNode(address, method, request);
     } catch (RaftGraphException e) {
@@ -179,6 +187,8 @@ final class TargetNode {
           ? e
           : new RaftGraphException(
               e.getDetail().toBuilder().setMessage(address + ": " + message).build());
+    } finally {
+      inFlightBytes.release(byteCount);
     }
   }
 }
