@@ -141,8 +141,11 @@ public final class ClusterInitializer {
               .formatted(timeout.toSeconds()));
     }
     // A node that started late takes over its shards, each of which then briefly lacks a leader.
-    Polling.waitUntil(
-        TRANSFER_TIMEOUT, () -> ClusterReadiness.hasPreferredLeaders(client, address, map));
+    // A restored cluster is needed at once, and its clients retry.
+    if (map.getRestoreEpoch() == 0) {
+      Polling.waitUntil(
+          TRANSFER_TIMEOUT, () -> ClusterReadiness.hasPreferredLeaders(client, address, map));
+    }
   }
 
   /** Returns the identity of the node at {@code address}, which need not be in a cluster. */

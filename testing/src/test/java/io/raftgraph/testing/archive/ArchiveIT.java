@@ -269,6 +269,15 @@ class ArchiveIT {
 
         // The primary goes on, so that its history is known beyond the end of the archive.
         archiver.killProcess();
+        // A standby without work must notice the promotion too.
+        standby.awaitCompleteTime(
+            Instant.parse(
+                    CommandResult.run("backup", "status", location, endpoint, "--format=json")
+                        .requireSuccess()
+                        .parseJson()
+                        .at("/chains/0/latest_time")
+                        .asText())
+                .minusMillis(1));
         target.runCommand("restore", "--promote", location, endpoint).requireSuccess();
         load.stopAndCheck();
         RecordedGraph.read(source).assertIsContinuedBy(target, requiredSequences, Instant.now());

@@ -110,6 +110,10 @@ public final class Restorer {
     transfer.copyFiles();
   }
 
+  void checkSessions() {
+    tasks.runForEach(nodes, nodes.size(), TargetNode::checkSession);
+  }
+
   FileTransfer createTransfer(RestorePoint point) {
     return new FileTransfer(point, nodes, tasks);
   }

@@ -85,7 +85,7 @@ public final class Standby {
 
   /**
    * Sends the archive's new snapshots, which keeps the replay of a promotion short. Also notices a
-   * new chain, and a position that has been pruned.
+   * new chain, a position that has been pruned, and a promotion while the archive does not grow.
    */
   public void copySnapshots() {
     synchronized (sessionLock) {
@@ -103,6 +103,7 @@ public final class Standby {
         return;
       }
       try {
+        restorer.checkSessions();
         restorer
             .createTransfer(RestorePoint.fromIncrement(chain, current.last()))
             .refreshSnapshots();

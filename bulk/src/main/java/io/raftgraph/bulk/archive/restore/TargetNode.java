@@ -162,6 +162,11 @@ final class TargetNode {
             lastIndexes.merge(shard, steps.getLast().get(shard).getEnd().getIndex(), Math::max));
   }
 
+  /** Throws if the node has restarted, or another run has taken it over. */
+  void checkSession() {
+    sendParts(new ArrayList<>());
+  }
+
   private void sendParts(List<AppendRestoreLogRequest.Part> batch) {
     callNode(
         NodeServiceGrpc.getAppendRestoreLogMethod(),
