@@ -104,6 +104,8 @@ Every figure below is from its entry, which has the machine, the load and the no
 | [index-store](index-store.md) | How is the index stored? | Copy-on-write parts with packed keys | 10.77 GB for 336M halves; the targets for reads and changes are missed |
 | [index-queries](index-queries.md) | How does each kind of read run on the index? | Synchronous plans on dense ids; a run that cannot finish starts again on the shards | Three hops from 325 to 124 µs of server CPU, in one noisy run; a get gains nothing |
 | [compact-checks](compact-checks.md) | How does a check take fewer packets and bytes? | One `MultiRead` to an index node, with a compact response | From 6,379 to 2,957 bytes; no gain in CPU |
+| [check-cpu](check-cpu.md) | How does a check take less CPU on an index node? | Responses written in compact form, and batches of rows | From 135 to 101 µs in one run; the goal of 50 is missed |
+| [newest-edges](newest-edges.md) | How do a card's payments fit into the index? | Only the newest edges, with a count and a bound for the others | From 28.1 to 19.8 GB, extrapolated; 10.9 GB without them |
 
 ## Change streams and consumer groups
 

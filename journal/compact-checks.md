@@ -20,7 +20,7 @@ The sample is 3,000 recorded checks at scale 0.002, of 6,379 bytes on average. T
 Neither shortcut gained more than the noise, so both were dropped. The standard workload's 5,684 bytes become 2,177. `production` misses the aim of 2.5 KB: 377 bytes are shard positions, and a payment's key has 24 random letters and digits.
 
 **The encoding works on bytes, after the engine.** So it is lossless for every operator, on both read paths and after `response_fields`, and the decoder knows no schema. The alternative was a
-second result writer in the index's executor, which holds packed keys already. It was not built. In a profile of checks alone (181 µs each on that machine), writing keys and properties as
+second result writer in the index's executor, which holds packed keys already. It was [built later](check-cpu.md). In a profile of checks alone (181 µs each on that machine), writing keys and properties as
 protobuf took about 10 µs and the encoder 15, so a direct writer could save at most 25 µs less its own work; the design's prototype needed 5.
 
 Wrong guess: that fewer bytes in TLS and the socket would pay for the encoder. In profiles with recorded responses it took 3.3% of a node's CPU and saved about 2.5%.

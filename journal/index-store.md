@@ -101,7 +101,6 @@ unchanged. The loops did wait for each other on the monitor of `ShardPart`: 26 t
 
 - Rows beside their heads would save a miss for each of a check's 100 rows, for about 16 more bytes per vertex.
 - Appending in place at the head of a hub's list would avoid most copying, but needs a version for each leaf's count.
-- A bounded head (`newest: N`) for `paid`.
 - A list gets its identities in one step of about 5 ms, once.
 - Key slots and heads are reused, but their pages are never freed.
 - A raw image of the whole index would load at the disk's speed. Files with keys were chosen, because each shard's is written, verified, erased and loaded by itself.

@@ -26,13 +26,13 @@ on `box`, whose loops have five peers instead of two. There are 2,700 samples, s
 
 | Part | Share | µs | Floor | Why it is higher |
 |---|--:|--:|--:|---|
-| Executing four reads on the index | 15% | 72 | 13 | The floor is a specialized prototype with warm caches. A cycle has one or two checks |
-| Planning, joining and compacting them | 9% | 43 | 12 | The response is written, copied twice and encoded again |
+| Executing four reads on the index | 15% | 72 | 13 | The floor is a specialized prototype with warm caches. Since then [0.85 times as much](check-cpu.md) |
+| Planning, joining and compacting them | 9% | 43 | 12 | Since then [0.47 times as much](check-cpu.md): the response is written once, in compact form |
 | Feeding three indexes, and answering their probes | 12% | 56 | 10 | Since then [0.6 times as much](traversal-index.md#the-cpu-of-the-feed), so about 33. Each round still visits every shard on every voter, and a quarter is the apply |
 | Six applies, and the streams | 13% | 61 | 15 | Entries of one or two changes |
 | Validation, claims, mirrors and Raft | 13% | 62 | 15 | 9.5 messages between nodes |
 | `send` and `recv` | 7% | 32 | 18 | About three packets each way |
-| TLS, HTTP/2 and gRPC for clients | 9% | 42 | 8 | Requests still pass gRPC's deframer |
+| TLS, HTTP/2 and gRPC for clients | 9% | 42 | 8 | Since then [0.85 times as much](check-cpu.md) for checks, without gRPC's deframer |
 | TLS and frames for peers | 5% | 24 | 5 | BoringSSL itself is about a third |
 | Polls, sleeps, timers and hand-offs | 12% | 57 | 12 | Per cycle |
 | WAL thread | 4% | 20 | 10 | |
@@ -61,7 +61,6 @@ The last four are within the noise, and each changes latency, so they need a run
 |---|---|
 | A shard on the same loop of every node | `Node.assignLoops` already does that. The remaining hand-offs are those of claims, mirrors and client connections |
 | TLS records without Netty's `SslHandler` | Its own code is about 3% of the profile |
-| A direct reader for requests, like the writer | At most 2% |
 
 **The next measurement is the layout.** With `--dedicated-index-nodes`, three nodes of `box` hold all replicas, and the other three only the index. Replication then has 24 directed links instead of 120, a client
 writes to three nodes instead of six, and no check delays a write's loop. With two loops per node on the shared machine, it served 22,000 payments/s at 453 µs each, with 0.67 peer writes per payment,
