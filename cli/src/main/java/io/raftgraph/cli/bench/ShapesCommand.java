@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -34,6 +35,8 @@ final class ShapesCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    // Three shapes return whole transfers.
+    profile.schemaName = Objects.requireNonNullElse(profile.schemaName, "index-paid");
     SessionOptions options = profile.createSessionOptions(output);
     output.requireUsage(
         options.cluster() instanceof SessionOptions.Launched && options.schema().hasIndex(),

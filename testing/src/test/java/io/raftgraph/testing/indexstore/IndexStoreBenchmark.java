@@ -30,7 +30,8 @@ import java.util.stream.IntStream;
 /**
  * Measures the memory of a traversal index with the {@code production} workload, and the time of
  * applies, checks and checkpoints on one thread. The arguments are a scratch directory, the scale,
- * a seed, and optionally {@code paid} to index whole payments too.
+ * a seed, and optionally {@code paid} to index whole payments too, and the number of each card's
+ * newest ones.
  */
 public final class IndexStoreBenchmark {
   private static final String SCHEMA =
@@ -50,7 +51,7 @@ public final class IndexStoreBenchmark {
       traversal_index {
         vertices {key: 'card' value {}}
         edges {key: 'paid' value {
-          directions: 'out' properties: ['amount', 'channel', 'currency'] whole_edges: true}}
+          directions: 'out' properties: ['amount', 'channel', 'currency'] whole_edges: true NEWEST}}
       }
       """;
 
@@ -98,7 +99,8 @@ public final class IndexStoreBenchmark {
             Long.parseLong(arguments[2]), Double.parseDouble(arguments[1]), Variant.PRODUCTION);
     Schema.Builder schema = TextFormat.parse(SCHEMA, Schema.class).toBuilder();
     if (arguments.length > 3) {
-      schema.mergeFrom(TextFormat.parse(PAID_SCHEMA, Schema.class));
+      String newest = arguments.length > 4 ? "newest: " + arguments[4] : "";
+      schema.mergeFrom(TextFormat.parse(PAID_SCHEMA.replace("NEWEST", newest), Schema.class));
     }
     IndexStoreBenchmark benchmark =
         new IndexStoreBenchmark(dataSet, new IndexLayout(schema.build()));
