@@ -21,15 +21,21 @@ public final class Pacer {
   private static final double FULL_INTERVAL_UTILIZATION = 0.85;
 
   /** Up to this utilization the CPUs can afford {@link #MIN_INTERVAL_SHARE} of the interval. */
-  private static final double MIN_INTERVAL_UTILIZATION = 0.65;
+  private static final double MIN_INTERVAL_UTILIZATION = 0.5;
 
-  private static final double MIN_INTERVAL_SHARE = 0.6;
+  private static final double MIN_INTERVAL_SHARE = 0.4;
+
+  /** With a packet gap, shorter cycles would not send sooner. */
+  private static final double MIN_INTERVAL_SHARE_WITH_GAP = 0.6;
 
   /** With fewer peers, the cycles limit the packets enough. */
   private static final int MIN_PACKET_GAP_PEER_COUNT = 7;
 
-  /** Between the polls of a loop that waits for its next cycle. */
-  private static final long POLL_INTERVAL_NS = TimeUnit.MICROSECONDS.toNanos(330);
+  /**
+   * Between the polls of a loop that waits for its next cycle. Longer sleeps used more CPU time on
+   * virtual machines; see journal/cheaper-writes.md.
+   */
+  private static final long POLL_INTERVAL_NS = TimeUnit.MICROSECONDS.toNanos(200);
 
   private static final long BUSY_PERIOD_NS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long REPORT_PERIOD_NS = TimeUnit.MILLISECONDS.toNanos(5);
@@ -104,7 +110,11 @@ public final class Pacer {
     double growth =
         (utilization - MIN_INTERVAL_UTILIZATION)
             / (FULL_INTERVAL_UTILIZATION - MIN_INTERVAL_UTILIZATION);
-    double intervalShare = MIN_INTERVAL_SHARE + (1 - MIN_INTERVAL_SHARE) * Math.clamp(growth, 0, 1);
+    double intervalShare =
+        Math.clamp(
+            MIN_INTERVAL_SHARE + (1 - MIN_INTERVAL_SHARE) * growth,
+            packetGapNs == 0 ? MIN_INTERVAL_SHARE : MIN_INTERVAL_SHARE_WITH_GAP,
+            1);
     cycleIntervalNs = (long) (maxIntervalNs * intervalShare);
   }
 
@@ -139,7 +149,7 @@ public final class Pacer {
 
   /** Sleeps until a busy node's next WAL sync is due, if the last one began at {@code startNs}. */
   public void sleepAfterSync(long startNs) {
-    sleepUntil(startNs + maxIntervalNs);
+    sleepUntil(startNs + (packetGapNs == 0 ? cycleIntervalNs : maxIntervalNs));
   }
 
   static void sleepUntil(long endNs) {

@@ -25,19 +25,19 @@ class PacerTest {
   @Test
   void cyclesGrowWithTheUtilizationUpToTheInterval() {
     assertThat(
-            Stream.of(0.6, 0.75, 0.9)
+            Stream.of(0.1, 0.675, 0.9)
                 .map(
                     utilization -> {
                       pacer.setUtilization(utilization);
                       return Math.round(pacer.getSpareNs(0, 0, 1) / 1000.0);
                     }))
-        .containsExactly(360L, 480L, 600L);
+        .containsExactly(240L, 420L, 600L);
   }
 
   @Test
   void pollsDivideACycleEvenly() {
-    assertThat(Stream.of(100_000L, 600_000L, 990_000L).map(Pacer::getPollIntervalNs))
-        .containsExactly(100_000L, 300_000L, 330_000L);
+    assertThat(Stream.of(100_000L, 450_000L, 1_000_000L).map(Pacer::getPollIntervalNs))
+        .containsExactly(100_000L, 225_000L, 200_000L);
   }
 
   private boolean favorsLatencyAt(double utilization) {
