@@ -164,7 +164,21 @@ Variants alternated every 0.5 s within one run, with 4 to 8 windows each. Cells 
 | Cycles of 0.6 ms with two polls, and one connection per peer | | 10.8; 338 | 20.6; 230 | 16.4; 398 |
 | Cycles of 2 ms with four polls | | 16.2; 319 | 22.5; 222 | |
 
-So the later applies matter only on a loop that has no time for polls. Cycles now stay at 0.6 ms up to 65% utilization, instead of 36%. Writing the output after the reads is left to large clusters, because reads also run after each poll.
+So the later applies matter only on a loop that has no time for polls. Writing the output after the reads is left to large clusters, because reads also run after each poll.
+
+**Shorter sleeps were cheaper.** The guess was that each poll costs CPU time. On three Intel nodes at 22,000 writes/s, polls 200 µs apart used less than polls 300 µs apart. The likely cause, which was not
+verified, is that the hypervisor spins for up to 200 µs before it deschedules an idle virtual CPU, so the caches stay warm. That spinning is not in the guest's CPU time.
+
+| Cycle; polls per cycle; sync interval | Write p50, ms | µs |
+|---|--:|--:|
+| 0.6 ms; 2; 1 ms | 7.1 | 205 |
+| 0.6 ms; 2; 0.6 ms | 6.6 | 204 |
+| 0.6 ms; 3; 0.6 ms | 5.9 | 173 |
+| 0.4 ms; 1; 0.4 ms | 6.1 | 213 |
+| **0.4 ms; 2; 0.4 ms** | **4.6** | **190** |
+| 0.3 ms; 1; 0.3 ms | 5.2 | 223 |
+
+Cycles and syncs now grow from 0.4 ms at 50% utilization to 1 ms at 85%. Clusters with a packet gap keep their intervals, because none of this was measured on 30 machines.
 
 **Timers.** About 40 slow timers of every loop expired at the same full second, so that an idle node wakes once. Writes that began within 20 ms of it took 2 ms longer on average, and those timers were in 54 of 299 stack samples
 of cycles over 2.5 ms. A busy node now spreads them, which left 20 of 581 in a noisier run. The effect on p99 was not measured by itself.

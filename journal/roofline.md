@@ -29,8 +29,8 @@ on `box`, whose loops have five peers instead of two. There are 2,700 samples, s
 | Executing four reads on the index | 15% | 72 | 13 | The floor is a specialized prototype with warm caches. Since then [0.85 times as much](check-cpu.md) |
 | Planning, joining and compacting them | 9% | 43 | 12 | Since then [0.47 times as much](check-cpu.md): the response is written once, in compact form |
 | Feeding three indexes, and answering their probes | 12% | 56 | 10 | Since then [0.6 times as much](traversal-index.md#the-cpu-of-the-feed), so about 33. Each round still visits every shard on every voter, and a quarter is the apply |
-| Six applies, and the streams | 13% | 61 | 15 | Entries of one or two changes |
-| Validation, claims, mirrors and Raft | 13% | 62 | 15 | 9.5 messages between nodes |
+| Six applies, and the streams | 13% | 61 | 15 | Cold lists and tables. Applying 10 to 30 ms of entries together [saved 1%](cheaper-writes.md#the-timeline-of-an-edge) |
+| Validation, claims, mirrors and Raft | 13% | 62 | 15 | 9.5 messages between nodes, and now up to three more for the votes on a claim |
 | `send` and `recv` | 7% | 32 | 18 | About three packets each way |
 | TLS, HTTP/2 and gRPC for clients | 9% | 42 | 8 | Since then [0.85 times as much](check-cpu.md) for checks, without gRPC's deframer |
 | TLS and frames for peers | 5% | 24 | 5 | BoringSSL itself is about a third |
@@ -55,7 +55,7 @@ A temporary build switched variants every 3 s within one run of that cluster. Fi
 | That, and clients wait up to 5 ms instead of 2.5 to share a check's packet | 443 (393-478) in the same run | No |
 | Followers apply in batches every 4 ms, after the output | 441, 500, 510 and 428 against 469, 474, 499 and 495 | No |
 
-The last four are within the noise, and each changes latency, so they need a run on `box`.
+The last four are within the noise, and each changes latency. Polls between cycles, and applies after the output, were [later kept](cheaper-writes.md#the-timeline-of-an-edge) for their latency.
 
 | Not built | Reason |
 |---|---|
