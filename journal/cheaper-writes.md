@@ -4,7 +4,7 @@
 
 Once checks run on an index, writes limit the rated load. The goal was 60,000 `production` writes/s on `box`, also with a rack down, at a p99 of 25 ms and 100 µs each.
 **The CPU goal is missed.** Such a write costs 287 µs on six nodes and 191 µs on four, with its share of 300 consumers. A first pass left p99 at 36 and 28 ms.
-[A second pass](#the-timeline-of-an-edge) about halved the median, for more CPU time on cores that are otherwise idle.
+[A second pass](#the-timeline-of-an-edge) cut the median from 19 to 7 ms at 40,000 payments/s, for a tenth more CPU time on cores that are otherwise idle.
 
 ## Method
 
@@ -179,6 +179,17 @@ verified, is that the hypervisor spins for up to 200 µs before it deschedules a
 | 0.3 ms; 1; 0.3 ms | 5.2 | 223 |
 
 Cycles and syncs now grow from 0.4 ms at 50% utilization to 1 ms at 85%. Clusters with a packet gap keep their intervals, because none of this was measured on 30 machines.
+
+All changes together, on `box` with dedicated index nodes, all racks up, scale 0.0005 and 40,000 payments/s. Each row is ten alternating windows of one run, in which other guests took no CPU time:
+
+| Variant | Write p50 / p99, ms | Check p50 / p99, ms | µs per payment |
+|---|--:|--:|--:|
+| Before, but with the spread timers | 18.7 / 31.4 | 10.9 / 19.6 | 289 |
+| Cycles of 1 ms, with votes and polls | 10.1 / 22.2 | 9.0 / 19.4 | 298 |
+| 0.6 ms | 7.7 / 18.3 | 8.5 / 18.9 | 315 |
+| **By utilization** | **6.9 / 16.8** | **7.8 / 17.2** | **318** |
+
+With a rack down at that rate, the two replica nodes have little spare time. A run of the version with polls 330 µs apart then had 77% utilization and a p99 of 35 ms, so the target of 25 ms is not shown there.
 
 **Timers.** About 40 slow timers of every loop expired at the same full second, so that an idle node wakes once. Writes that began within 20 ms of it took 2 ms longer on average, and those timers were in 54 of 299 stack samples
 of cycles over 2.5 ms. A busy node now spreads them, which left 20 of 581 in a noisier run. The effect on p99 was not measured by itself.
