@@ -57,6 +57,7 @@ Every figure below is from its entry, which has the machine, the load and the no
 | [store-cpu](store-cpu.md) | How do list reads and applies get cheaper? | A location cache, runs of edges and pooled memory | Reads from 2.35 to 1.50 times a reference, and applies from 0.89 to 0.62 |
 | [replica-memory](replica-memory.md) | Can a running replica stay under 128 B per edge? | Bit-packed keys and a smaller delta | From 127.8-155.8 to 94.8-107.5 B per edge with the workload's keys |
 | [snapshot-checksums](snapshot-checksums.md) | How is a flipped bit kept out of an answer? | Each read verifies a running CRC32C per 128 B | None in speed: it costs about 4 B per edge, which packed indexes recover |
+| [page-cache](page-cache.md) | What happens when snapshots are not cached? | Reads and probes of writes abort at a missing page, which is loaded in the background | With 60% cached, check p50 is 5 ms at 16,000 payments/s; before, 85% meant timeouts at 8,000. The onset stalls for 2 s, and can cause elections |
 | [checkpoint-latency](checkpoint-latency.md) | Why do checkpoints delay writes? | Reuse superseded files, and pace syncs of 512 KiB | Write p99 from 64 to 27 ms on a model of a slow disk |
 | [io-errors](io-errors.md) | How does a node survive a fault in a mapping, or a lack of descriptors? | A native call inside the `try`; the file layer waits | 200 of 200 faults caught, instead of 0 |
 | [disk-space](disk-space.md) | How much log does automatic retention keep? | It shrinks by at most two bytes per byte written | Not measured |

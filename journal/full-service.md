@@ -128,3 +128,32 @@ machine had been lost. They copied 9.3 GB, which expanded to about 2.5 GB of log
 
 The rack led 18 shards after 37 s, of its usual 21 or 22, and its lag was gone after 50 s. **The target of 30 s is missed.** Opening and repair overlap, and share
 four cores with the compiler and the network's tunnel. For 30 s, 16 to 18% of the checks were late, against 2 to 7% just before.
+
+## Opening at once, and what remains
+
+A replica now [opens before its snapshot is read](page-cache.md#opening-before-the-snapshot-is-read). Before that change, one node with four replicas of 3M edges, which missed 400,000 writes each, was profiled on
+three cores at 5,000 payments/s. It was open after 6.7 s, current after 8.0 s and in full service after 11.7 s.
+
+| CPU in the first 9 s, of 27 s available | s |
+|---|--:|
+| Compiling | 6.9 |
+| Its own log: applying and decoding | 4.1 |
+| The missed log: applying and decoding | About 4.4 |
+| The loops otherwise: receiving, and live messages | 4.7 |
+| Starting, a checkpoint, files and the rest | 4.1 |
+
+A ready-to-read delta from peers would remove at most the 4.4 s, which is 18%, and would add receiving twice the bytes. **It was again not built.** Repair and replay share everything else, so at this size
+even a free copy would be about 1.2 times as fast as replay until full service, not 3 times.
+
+`bench repair --profile smoke --nodes 3 --shards 4 --cores 3 --scale 0.006 --missed-writes 200000 --rate 5000 --scenario node --cold-cache`, once, while other benchmarks used the disk:
+
+| Method | Open, s | Current, s | Full service, s | Leaders' bytes | Live p99 ratio |
+|---|--:|--:|--:|--:|--:|
+| All peers | 4.7 | 5.5 | 10.9 | 10% | 53, of writes; not traced |
+| Replay | 3.8 | 4.7 | 11.0 | 100% | 1.7 |
+
+**The targets are missed.** Half of that time is the [wait until the node is warm](warm-start.md), after it is current. An estimate for a full-size node, from these rates: 15 s of CPU for compiling, 33 s for 30M halves
+of its own and the missed log, 10 s for reading its snapshots where first touches are slow, and 17 s for the start, the network and live messages. That is 25 s on three free cores of this machine, and the fleet's cores are slower.
+Reaching 30 s there needs compiled code that survives a restart, or deltas that are stored and copied ready to read; the transfer is not the limit.
+
+Two causes of a high share of leaders were fixed, and not measured at full size: [a follower that connects late](bugs/late-follower-leaves-repair-to-leader.md), and [one slow reply](bugs/one-slow-reply-excludes-repair-source.md).
