@@ -66,11 +66,11 @@ public final class Queries {
       PlanCache.register(loop, dispatcher, TraverseRequest.class, TraversalPlan::new);
       PlanCache.register(loop, dispatcher, FindPathsRequest.class, PathPlan::new);
       PlanCache.register(loop, dispatcher, SubgraphRequest.class, SubgraphPlan::new);
-      registerScan(resources);
+      registerScan(resources, schema);
     }
   }
 
-  private static void registerScan(QueryResources resources) {
+  private static void registerScan(QueryResources resources, Supplier<CompiledSchema> schema) {
     GuardedEndpoints.register(
         resources.loop,
         ScanVerticesRequest.class,
@@ -81,7 +81,7 @@ public final class Queries {
               ReadOptions.from(request),
               context,
               resources.loop.getNowNs(),
-              execution -> VertexScan.start(execution, request));
+              execution -> VertexScan.start(execution, request, schema.get()));
         });
   }
 }

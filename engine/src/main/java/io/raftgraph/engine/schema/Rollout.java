@@ -35,7 +35,8 @@ import java.util.function.IntConsumer;
  *   <li>Prepare: a shard that has recorded no violation stops admitting such writes.
  * </ol>
  *
- * <p>Without a candidate, every replica then builds the summaries of the {@code window_aggregates}.
+ * <p>Without a candidate, every replica then builds the summaries of the {@code window_aggregates},
+ * and completes its property indexes.
  */
 final class Rollout {
   private static final long CALL_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
@@ -128,7 +129,8 @@ final class Rollout {
       runPhase(
           shard -> scanPage(shard, new byte[0]),
           () -> runPhase(this::prepareShard, () -> onValidated.accept(List.of())));
-    } else if (state.accepted().getWindowAggregates().isEmpty()) {
+    } else if (state.accepted().getWindowAggregates().isEmpty()
+        && state.accepted().getPropertyIndexes().isEmpty()) {
       isEnforced = true;
     } else {
       runPhase(this::buildSummaries, () -> isEnforced = true);
@@ -141,7 +143,7 @@ final class Rollout {
     nodeIds.forEach(nodeId -> buildSummaryPage(nodeId, shard, ByteString.EMPTY, 1));
   }
 
-  /** Gives up on a replica that is down or behind: its reads and writes build what they need. */
+  /** Gives up on a replica that is down or behind: it builds what it needs by itself. */
   private void buildSummaryPage(int nodeId, int shard, ByteString position, int attemptNumber) {
     if (isCancelled) {
       return;

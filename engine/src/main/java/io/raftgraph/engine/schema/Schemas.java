@@ -20,7 +20,7 @@ public final class Schemas {
       Setting.ofSize(
               "schema.scan.rate",
               "64MiB",
-              "Per node and second: the stored data that a schema change validates. A row counts as 64 bytes plus its properties.")
+              "Per node and second: the stored data that a schema change validates, or from which property indexes are built. A row counts as 64 bytes plus its properties.")
           .requirePositive();
   public static final List<Setting<?>> SETTINGS = List.of(SCAN_RATE);
 
@@ -51,6 +51,7 @@ public final class Schemas {
     ShardSchemaHandler.install(replicas, cache, mirrors);
     ValidationPage.install(replicas, scanQueue);
     SummaryPage.install(replicas, scanQueue);
+    replicas.addListener(new PropertyIndexBuilder(scanQueue));
     SchemaController.install(replicas);
     StrictQueryGate.install(loop, cache);
     loop.getEndpoints()

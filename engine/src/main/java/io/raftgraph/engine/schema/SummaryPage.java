@@ -9,6 +9,7 @@ import io.raftgraph.engine.shard.TaskGuard;
 import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.engine.wire.proto.RolloutStep;
 import io.raftgraph.engine.wire.proto.RolloutStepReply;
+import io.raftgraph.graph.schema.SchemaState;
 import io.raftgraph.graph.schema.ShardSchema;
 import io.raftgraph.graph.state.SystemValue;
 import io.raftgraph.graph.store.EdgeList;
@@ -21,11 +22,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Builds the window summaries of a part of one replica's vertices, in slices that a background
- * queue paces. Writes go on between the slices.
+ * queue paces. Writes go on between the slices. The last pages only wait for {@link
+ * PropertyIndexBuilder}.
  */
 final class SummaryPage {
   /** Well below the timeout of the call. */
   private static final long PAGE_DURATION_NS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  private static final long INDEX_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /** The position after the last vertex. */
+  private static final ByteString END_POSITION = ByteString.copyFrom(new byte[] {1});
 
   private static final int SLICE_BYTES = 16 << 10;
   private static final int VERTEX_BYTES = 64;
@@ -52,17 +59,24 @@ final class SummaryPage {
         MessageType.BUILD_SUMMARIES_PAGE,
         (replica, caller, body) -> {
           RolloutStep request = body.readMessage(RolloutStep.parser());
-          if (replica.isCurrent() && getAppliedRevision(replica) >= request.getRevision()) {
-            new SummaryPage(replica, caller, request.getPosition(), queue).submitSlice();
-          } else {
+          SchemaState applied = replica.isCurrent() ? getAppliedSchema(replica) : null;
+          if (applied == null || applied.revision() < request.getRevision()) {
             caller.redirect();
+            return;
+          }
+          SummaryPage page = new SummaryPage(replica, caller, request.getPosition(), queue);
+          if (request.getPosition().equals(END_POSITION)
+              || applied.accepted().getWindowAggregates().isEmpty()) {
+            page.replyAtEnd();
+          } else {
+            page.submitSlice();
           }
         });
   }
 
-  private static long getAppliedRevision(Replica replica) {
+  private static SchemaState getAppliedSchema(Replica replica) {
     SystemValue value = replica.getState().getSystemValue(ShardSchema.KEY);
-    return value == null ? 0 : ShardSchema.decode(value.bytes()).state().revision();
+    return value == null ? SchemaState.INITIAL : ShardSchema.decode(value.bytes()).state();
   }
 
   private void submitSlice() {
@@ -92,16 +106,27 @@ final class SummaryPage {
       byteCount += VERTEX_BYTES;
     }
     queue.chargeBytes(byteCount);
-    if (hasVertex && replica.getLoop().getNowNs() < endNs) {
+    if (!hasVertex) {
+      replyAtEnd();
+    } else if (replica.getLoop().getNowNs() < endNs) {
       submitSlice();
     } else {
-      caller
-          .reply()
-          .writeMessage(
-              RolloutStepReply.newBuilder()
-                  .setNextPosition(hasVertex ? encodePosition() : ByteString.EMPTY)
-                  .build());
+      sendReply(encodePosition());
     }
+  }
+
+  private void replyAtEnd() {
+    if (replica.getState().getGraph().getPropertyIndexes().isComplete()) {
+      sendReply(ByteString.EMPTY);
+    } else {
+      replica.getLoop().schedule(INDEX_POLL_INTERVAL_NS, () -> sendReply(END_POSITION));
+    }
+  }
+
+  private void sendReply(ByteString nextPosition) {
+    caller
+        .reply()
+        .writeMessage(RolloutStepReply.newBuilder().setNextPosition(nextPosition).build());
   }
 
   /** Returns false if the lists of {@code vertex} are complete. */

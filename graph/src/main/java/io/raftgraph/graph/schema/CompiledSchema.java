@@ -41,6 +41,7 @@ public final class CompiledSchema {
   private final Labels edges;
   private final IndexLayout indexLayout;
   private final Map<Slice, List<Slice>> windowAggregates;
+  private final Map<Slice, List<Slice>> propertyIndexes;
 
   /** Throws a {@code RaftGraphException} that names the first invalid declaration, if any. */
   public CompiledSchema(Schema schema) {
@@ -50,6 +51,7 @@ public final class CompiledSchema {
     edges = new Labels(ElementKind.EDGE, schema);
     indexLayout = new IndexLayout(schema);
     windowAggregates = WindowDeclarations.compileDeclarations(message);
+    propertyIndexes = IndexDeclarations.compileDeclarations(message);
   }
 
   /** Returns the schema with sorted labels and names, so that equal ones have equal encodings. */
@@ -64,6 +66,11 @@ public final class CompiledSchema {
   /** Returns the {@code window_aggregates} by edge label, for the labels that have any. */
   public Map<Slice, List<Slice>> getWindowAggregates() {
     return windowAggregates;
+  }
+
+  /** Returns the indexed properties by vertex label, for the labels that have any. */
+  public Map<Slice, List<Slice>> getPropertyIndexes() {
+    return propertyIndexes;
   }
 
   public boolean isStrict() {
@@ -146,6 +153,8 @@ public final class CompiledSchema {
                     vertex.toBuilder()
                         .clearProperties()
                         .putAllProperties(new TreeMap<>(vertex.getPropertiesMap()))
+                        .clearIndexes()
+                        .addAllIndexes(new TreeSet<>(vertex.getIndexesList()))
                         .build()));
     new TreeMap<>(schema.getEdgesMap())
         .forEach(

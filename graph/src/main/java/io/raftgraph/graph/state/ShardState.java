@@ -93,7 +93,7 @@ public final class ShardState implements AutoCloseable {
     outcomesExpiredThroughMs = input.readLong();
     systemValues.load(input);
     featureLevel = decodeFeatureLevel(systemValues.get(FEATURE_LEVEL_KEY));
-    declareWindowAggregates(systemValues.get(ShardSchema.KEY));
+    declareDerivedStructures(systemValues.get(ShardSchema.KEY));
     while (input.hasRemaining()) {
       getLink(input.readVarint32()).load(input);
     }
@@ -438,7 +438,7 @@ public final class ShardState implements AutoCloseable {
         } else if (update.key().equals(FEATURE_LEVEL_KEY)) {
           featureLevel = decodeFeatureLevel(value);
         } else if (update.key().equals(ShardSchema.KEY)) {
-          declareWindowAggregates(value);
+          declareDerivedStructures(value);
         }
         if (evaluator != null) {
           evaluator.onSystemValueApplied(update);
@@ -447,12 +447,13 @@ public final class ShardState implements AutoCloseable {
     }
   }
 
-  private void declareWindowAggregates(@Nullable SystemValue schema) {
+  private void declareDerivedStructures(@Nullable SystemValue schema) {
     ShardSchema rules = schema == null ? ShardSchema.INITIAL : ShardSchema.decode(schema.bytes());
     graph
         .getWindowSummaries()
         .setSummarizers(
             PropertySummaries.createSummarizers(rules.state().accepted().getWindowAggregates()));
+    graph.getPropertyIndexes().setDeclarations(rules.state().accepted().getPropertyIndexes());
   }
 
   private static WireReader openStateSection(Snapshot snapshot) {

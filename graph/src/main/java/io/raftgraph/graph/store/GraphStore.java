@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /**
@@ -28,6 +29,7 @@ public final class GraphStore extends GraphView implements AutoCloseable {
   private final RowFinder rowFinder = new RowFinder();
   private final EdgeMoves edgeMoves = new EdgeMoves();
   private final WindowSummaries windowSummaries = new WindowSummaries(this);
+  private final PropertyIndexes propertyIndexes = new PropertyIndexes(this);
   private final List<MutationListener> listeners = new CopyOnWriteArrayList<>();
 
   private Snapshot snapshot;
@@ -83,6 +85,10 @@ public final class GraphStore extends GraphView implements AutoCloseable {
 
   public WindowSummaries getWindowSummaries() {
     return windowSummaries;
+  }
+
+  public PropertyIndexes getPropertyIndexes() {
+    return propertyIndexes;
   }
 
   /** Returns the receiver of mutations. A shared store accepts them only in {@link #runUpdate}. */
@@ -268,6 +274,7 @@ public final class GraphStore extends GraphView implements AutoCloseable {
       lock.unlockWrite();
     }
     freeLocationCache();
+    propertyIndexes.setDeclarations(Map.of());
   }
 
   @Override

@@ -165,8 +165,13 @@ final class MutationApplier {
     long version = Varints.readLong(array, versionOffset);
     int offset = Varints.skip(array, versionOffset);
     long oldVersion = rowFinder.findVersion(store, list.vertex(), list.vertexHash);
+    properties.wrap(array, offset, end - offset);
+    store
+        .getPropertyIndexes()
+        .updateEntries(
+            list.vertex(), list.vertexHash, oldVersion == 0 ? null : rowFinder, properties);
     Delta delta = store.deltas[0];
-    delta.setVertex(list, version, properties.wrap(array, offset, end - offset));
+    delta.setVertex(list, version, properties);
     delta.vertexCountChange += Long.signum(version) - Long.signum(oldVersion);
   }
 

@@ -49,6 +49,14 @@ public final class VertexCursor implements SizedPropertySource {
   }
 
   /**
+   * Starts a scan before the first vertex whose {@link #getScanHash} is at least {@code minHash}.
+   */
+  public VertexCursor openScanAtHash(GraphView source, int minHash) {
+    moveTo(source, id.wrap(idBuffer.clear()), minHash);
+    return this;
+  }
+
+  /**
    * Moves to the next id that any layer mentions. Its row may not {@link #exists exist}; skipping
    * is left to the caller, so that each call does bounded work.
    */
@@ -64,6 +72,11 @@ public final class VertexCursor implements SizedPropertySource {
 
   public Slice id() {
     return id;
+  }
+
+  /** Returns the hash that determines the position of {@link #id} in a scan. */
+  public int getScanHash() {
+    return hash;
   }
 
   public Slice label() {

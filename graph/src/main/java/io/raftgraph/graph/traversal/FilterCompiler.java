@@ -1,5 +1,6 @@
 package io.raftgraph.graph.traversal;
 
+import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.v1.Filter;
 import io.raftgraph.protocol.v1.Value;
 import io.raftgraph.protocol.wire.WireWriter;
@@ -50,6 +51,23 @@ final class FilterCompiler {
     }
   }
 
+  /**
+   * Returns an encoded {@code Value} that exceeds the strings that begin with {@code prefix}, and
+   * precedes all later ones. Its last byte, 0xFF, does not occur in UTF-8.
+   */
+  static Slice encodePrefixEnd(Value prefix) {
+    byte[] end =
+        new WireWriter()
+            .writeRaw(prefix.getStringValueBytes().toByteArray())
+            .writeByte(0xFF)
+            .toByteArray();
+    return Slice.of(
+        new WireWriter()
+            .writeDelimitedTag(Value.STRING_VALUE_FIELD_NUMBER)
+            .writeBytes(end)
+            .toByteArray());
+  }
+
   private static void writeNode(Filter filter, boolean isNegated, WireWriter output) {
     new FilterCompiler(filter.getProperty(), isNegated, output).writeConditions(filter);
   }
@@ -64,6 +82,11 @@ final class FilterCompiler {
     writeComparison(filter.hasLte(), LESS | EQUAL, filter.getLte());
     writeComparison(filter.hasGt(), GREATER, filter.getGt());
     writeComparison(filter.hasGte(), GREATER | EQUAL, filter.getGte());
+    if (filter.hasStartsWith()) {
+      beginGroup(ALL, 2);
+      writeComparison(true, GREATER | EQUAL, filter.getStartsWith());
+      writeComparison(LESS, encodePrefixEnd(filter.getStartsWith()));
+    }
     if (filter.hasIn()) {
       beginGroup(ANY, filter.getIn().getValuesCount());
       filter.getIn().getValuesList().forEach(operand -> writeComparison(true, EQUAL, operand));
@@ -87,16 +110,29 @@ final class FilterCompiler {
 
   private void writeComparison(boolean isPresent, int acceptedOutcomes, Value operand) {
     if (isPresent) {
-      output.writeByte(isNegated ? acceptedOutcomes ^ (PRESENT | ABSENT) : acceptedOutcomes);
-      output.writeString(propertyName).writeMessage(operand);
-      propertyName = "";
+      writeComparison(acceptedOutcomes, Slice.of(operand.toByteArray()));
     }
+  }
+
+  private void writeComparison(int acceptedOutcomes, Slice operand) {
+    output.writeByte(isNegated ? acceptedOutcomes ^ (PRESENT | ABSENT) : acceptedOutcomes);
+    operand.writeDelimited(output.writeString(propertyName));
+    propertyName = "";
   }
 
   private static int countConditions(Filter filter) {
     boolean[] optionalConditions = {
-      filter.hasExists(), filter.hasEq(), filter.hasNe(), filter.hasLt(), filter.hasLte(),
-      filter.hasGt(), filter.hasGte(), filter.hasIn(), filter.hasOr(), filter.hasNot()
+      filter.hasExists(),
+      filter.hasEq(),
+      filter.hasNe(),
+      filter.hasLt(),
+      filter.hasLte(),
+      filter.hasGt(),
+      filter.hasGte(),
+      filter.hasIn(),
+      filter.hasOr(),
+      filter.hasNot(),
+      filter.hasStartsWith()
     };
     int count = filter.getAndCount();
     for (boolean isPresent : optionalConditions) {

@@ -129,6 +129,13 @@ public final class LocalRead {
         : operator instanceof ExpandOperator && expand.getParameters().readsListHead;
   }
 
+  /**
+   * Returns whether the read would scan, because a property index of {@code store} is incomplete.
+   */
+  public boolean lacksPropertyIndex(GraphStore store) {
+    return operator instanceof ScanVerticesOperator scan && scan.lacksIndex(store);
+  }
+
   boolean readsVertices() {
     return operator instanceof GetVertexOperator;
   }

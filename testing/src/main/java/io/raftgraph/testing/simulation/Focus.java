@@ -6,7 +6,7 @@ import java.util.List;
 enum Focus {
   /**
    * An ordinary run, and for every tenth seed a recovery, an idle, a minority, a barrier, a schema,
-   * an upgrade, a window, an archive and an index run.
+   * an upgrade, a window, a lookup, an archive and an index run.
    */
   MIXED,
   /** A run in which an operator gives up nodes with {@code force-leader}. */
@@ -29,6 +29,8 @@ enum Focus {
   SCHEMAS,
   /** A run in which conditional writes race for one limit, and queries aggregate a long list. */
   WINDOWS,
+  /** A run in which scans use property indexes, while the vertices and the declarations change. */
+  LOOKUPS,
 
   /**
    * An ordinary run with a continuous backup and a standby, and then a run of the restored cluster.
@@ -58,6 +60,7 @@ enum Focus {
           SchemaSimulation.runSeed(seed, coverage);
           UpgradeSimulation.runSeed(seed, coverage);
           WindowSimulation.runSeed(seed, coverage);
+          LookupSimulation.runSeed(seed, coverage);
           ArchiveSimulation.runSeed(seed, coverage);
           INDEX.runSeed(seed / SEEDS_PER_EXTRA_RUN, coverage);
         }
@@ -70,6 +73,7 @@ enum Focus {
       case SCHEMAS -> SchemaSimulation.runSeed(seed, coverage);
       case ARCHIVE -> ArchiveSimulation.runSeed(seed, coverage);
       case WINDOWS -> WindowSimulation.runSeed(seed, coverage);
+      case LOOKUPS -> LookupSimulation.runSeed(seed, coverage);
       case UPGRADES -> UpgradeSimulation.runSeed(seed, coverage);
       case IDLE -> Simulation.runIdleSeed(seed, coverage, hasIndex);
       case RECOVERY -> RecoverySimulation.runSeed(seed, coverage, hasIndex);

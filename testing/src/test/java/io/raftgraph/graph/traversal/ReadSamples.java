@@ -117,7 +117,14 @@ public final class ReadSamples {
         "scan",
         new Slice(),
         1000,
-        encode(output -> ScanVerticesOperator.writeParameters(scan, 9, output)));
+        encode(
+            output ->
+                ScanVerticesOperator.writeParameters(
+                    scan,
+                    LookupPlanner.findCovers(
+                        scan.getFilter(), List.of(Slice.of(scan.getFilter().getProperty()))),
+                    9,
+                    output)));
     addRead(
         "moves", encode(output -> FindMovesOperator.writeParameters(STEP, 302, 201, 202, output)));
   }

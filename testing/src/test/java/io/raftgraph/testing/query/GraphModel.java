@@ -162,6 +162,10 @@ final class GraphModel {
         && (!filter.hasLte() || hasOrder(value, filter.getLte(), order -> order <= 0))
         && (!filter.hasGt() || hasOrder(value, filter.getGt(), order -> order > 0))
         && (!filter.hasGte() || hasOrder(value, filter.getGte(), order -> order >= 0))
+        && (!filter.hasStartsWith()
+            || (value != null
+                && value.hasStringValue()
+                && value.getStringValue().startsWith(filter.getStartsWith().getStringValue())))
         && (!filter.hasIn()
             || filter.getIn().getValuesList().stream()
                 .anyMatch(operand -> hasOrder(value, operand, order -> order == 0)))
@@ -184,6 +188,11 @@ final class GraphModel {
     if (value.hasStringValue()) {
       return operand.hasStringValue()
           && accepts.test(value.getStringValue().compareTo(operand.getStringValue()));
+    }
+    if (value.hasListValue()) {
+      return operand.hasListValue()
+          && value.getListValue().equals(operand.getListValue())
+          && accepts.test(0);
     }
     if (value.hasBooleanValue()) {
       return operand.hasBooleanValue()

@@ -14,10 +14,14 @@ import io.raftgraph.client.Mutations;
 import io.raftgraph.client.RaftGraphClient;
 import io.raftgraph.protocol.v1.ApplySchemaRequest;
 import io.raftgraph.protocol.v1.EdgeSchema;
+import io.raftgraph.protocol.v1.Filter;
 import io.raftgraph.protocol.v1.GetSchemaRequest;
 import io.raftgraph.protocol.v1.GetSchemaResponse;
 import io.raftgraph.protocol.v1.Mutation;
+import io.raftgraph.protocol.v1.ScanVerticesRequest;
+import io.raftgraph.protocol.v1.ScanVerticesResponse;
 import io.raftgraph.protocol.v1.Schema;
+import io.raftgraph.protocol.v1.Vertex;
 import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.protocol.v1.VertexSchema;
 import io.raftgraph.testing.process.CommandResult;
@@ -84,11 +88,35 @@ class SchemaIT {
         .hasMessageContainingAll("amount", "is declared as integer, but the value is a string");
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"JAVA", "GRPC", "HTTP"})
+  void declaredIndexServesAPrefixLookup(ClientInterface api) throws IOException {
+    cluster.getClient().write(Mutations.putVertex(PAYER, Map.of("email", "ann@example.com")));
+    Path file =
+        Files.writeString(
+            directory.resolve("schema.yaml"), "vertices: {account: {indexes: [email]}}");
+    cluster.runCommand("schema", "apply", file.toString()).requireSuccess();
+    Filter.Builder filter =
+        Filter.newBuilder().setProperty("email").setStartsWith(Elements.createValue("ann@"));
+
+    var page =
+        (ScanVerticesResponse)
+            api.sendRequest(
+                cluster,
+                ScanVerticesRequest.newBuilder().setLabel("account").setFilter(filter).build());
+
+    assertThat(page.getUsedPropertyIndex()).isTrue();
+    assertThat(page.getVerticesList()).extracting(Vertex::getKey).containsExactly("payer");
+    String json = "{\"filter\": {\"property\": \"email\", \"starts_with\": \"ann@\"}}";
+    assertThat(cluster.runCommand("scan", "account", "--json", json).requireSuccess().output())
+        .contains("payer");
+  }
+
   @Test
   void httpUsesTheFormOfTheFileAndStrictModeCoversQueries() {
     String schema =
         """
-        {"strict":true,"vertices":{"account":{"properties":{}}},"edges":{"paid":{"properties":{"amount":"integer"},"window_aggregates":[]}}}""";
+        {"strict":true,"vertices":{"account":{"properties":{},"indexes":[]}},"edges":{"paid":{"properties":{"amount":"integer"},"window_aggregates":[]}}}""";
     assertThat(cluster.sendPost(1, "/v1/apply_schema", "{\"schema\":" + schema + "}").statusCode())
         .isEqualTo(200);
 
@@ -146,7 +174,7 @@ class SchemaIT {
       quoteCharacter = '`',
       textBlock =
           """
-          vertices: {account: {indexes: [email]}} | /vertices/account/indexes is an unknown field
+          vertices: {account: {unique: [email]}} | /vertices/account/unique is an unknown field
           edges: {paid: {aggregates: [amount]}} | /edges/paid/aggregates is an unknown field
           traversal_index: {labels: []} | /traversal_index/labels is an unknown field
           edges: {paid: {properties: {amount: int}}} | property 'amount' of edge label 'paid' has the unknown type 'int'

@@ -199,6 +199,14 @@ public final class ShardReadHandler {
         return;
       }
       idleRead = null;
+      if (isLeaderRead
+          && !replica.isLeader()
+          && read.lacksPropertyIndex(replica.getState().getGraph())) {
+        // This replica would answer by a scan. The leader has probably not restarted.
+        caller.redirect();
+        closeRead(read);
+        return;
+      }
       runSlice(read, replica.getState().getGraph(), getFirstSliceCost());
     }
 

@@ -39,7 +39,7 @@ public final class FilterValidator {
           filter.getProperty().isEmpty()
               && (filter.getAndCount() > 0 || filter.hasOr() || filter.hasNot()),
           field,
-          "needs a property with eq, ne, lt, lte, gt, gte, exists or in; or one of or, not and a non-empty and");
+          "needs a property with eq, ne, lt, lte, gt, gte, starts_with, exists or in; or one of or, not and a non-empty and");
     }
     validateFilters(filter.getAndList(), depth + 1);
     validateFilters(filter.getOr().getFiltersList(), depth + 1);
@@ -72,6 +72,11 @@ public final class FilterValidator {
     }
     if (filter.hasGte()) {
       validateBound(filter.getGte());
+    }
+    if (filter.hasStartsWith()) {
+      validateValue(filter.getStartsWith());
+      QueryValidator.require(
+          filter.getStartsWith().hasStringValue(), field, "needs a string for starts_with");
     }
     if (filter.hasIn()) {
       filter.getIn().getValuesList().forEach(this::validateValue);

@@ -8,6 +8,7 @@ import io.raftgraph.engine.query.execution.QueryExecution;
 import io.raftgraph.engine.query.handler.ShardReadHandler;
 import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.wire.MessageType;
+import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.traversal.LocalRead;
 import io.raftgraph.protocol.ShardRouting;
 import io.raftgraph.protocol.v1.Consistency;
@@ -33,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 public final class Scatter {
   /** As the fixed shard: each item is a vertex id, and goes to that vertex's shard. */
   public static final int SHARD_OF_ITEM = -1;
+
+  /** As the fixed shard: each item is from {@link #createShardItem}, and goes to that shard. */
+  public static final int SHARD_IN_ITEM = -2;
 
   /** The parallel calls together may return this fraction of the request's memory limit. */
   private static final int PARALLEL_BUDGET_DIVISOR = 64;
@@ -132,6 +136,7 @@ public final class Scatter {
   private int partitionedCount;
   private int storedReplyBytes;
   private boolean usesBarrier = true;
+  private boolean hasShardItems;
 
   /**
    * Prepares a scatter.
@@ -169,9 +174,17 @@ public final class Scatter {
     return buffer.toByteArray();
   }
 
-  /** Sends all items to {@code fixedShard}, which may be {@link #SHARD_OF_ITEM}. */
+  /** Returns an item for {@link #SHARD_IN_ITEM}, of which the operator receives {@code content}. */
+  public static Slice createShardItem(int shard, Slice content) {
+    WireWriter item = new WireWriter(Integer.BYTES + content.length()).writeInt(shard);
+    content.writeTo(item);
+    return new Slice().wrap(item);
+  }
+
+  /** Sends all items to {@code fixedShard}, which may be one of the constants. */
   public void start(int fixedShard) {
     execution.getObservedIndexes().beginHop();
+    hasShardItems = fixedShard == SHARD_IN_ITEM;
     if (fixedShard == SHARD_OF_ITEM
         && execution.getOptions().consistency() == Consistency.LEADER
         && items.size() <= NodeScatter.MAX_ITEM_COUNT) {
@@ -186,8 +199,16 @@ public final class Scatter {
   }
 
   void writeItem(int item, WireWriter output) {
-    LocalRead.writeItem(
-        items.get(item), hasArguments ? items.getValue(item) : Long.MIN_VALUE, output);
+    Slice content = items.get(item);
+    if (hasShardItems) {
+      content =
+          new Slice()
+              .wrap(
+                  content.array(),
+                  content.offset() + Integer.BYTES,
+                  content.length() - Integer.BYTES);
+    }
+    LocalRead.writeItem(content, hasArguments ? items.getValue(item) : Long.MIN_VALUE, output);
   }
 
   Records getRecords() {
@@ -260,7 +281,7 @@ public final class Scatter {
       int shard =
           fixedShard == SHARD_OF_ITEM
               ? ShardRouting.getShard(items.get(item).hash64(), partitionNumbersByShard.length)
-              : fixedShard;
+              : hasShardItems ? readShard(items.get(item)) : fixedShard;
       nextItems[item] = NO_ITEM;
       if (partitionNumbersByShard[shard] == 0) {
         partitions.add(new Partition(shard, item));
@@ -276,6 +297,10 @@ public final class Scatter {
     }
     partitionedCount = endItem;
     return endItem < items.size();
+  }
+
+  private static int readShard(Slice item) {
+    return new WireReader(item.array(), item.offset(), item.length()).readInt();
   }
 
   private void sendPartitions(MessageType type, int count) {
