@@ -14,7 +14,7 @@ final class SuspensionChecker {
   private static final long MAX_STALL_DURATION_NS = 2500 * Scheduler.MILLISECOND_NS;
 
   /** At {@code timeNs}, a leader had applied the previous target and its log ended at this one. */
-  private record Progress(long timeNs, long targetIndex) {}
+  private record Progress(long timeNs, long appliedIndex, long targetIndex) {}
 
   private final SimulatedCluster cluster;
   private Map<Replica, Progress> progressByReplica = new HashMap<>();
@@ -50,16 +50,19 @@ final class SuspensionChecker {
 
   private Progress checkProgress(Replica suspended) {
     long nowNs = cluster.scheduler.getNowNs();
-    Progress progress = progressByReplica.getOrDefault(suspended, new Progress(nowNs, 0));
+    Progress progress =
+        progressByReplica.getOrDefault(
+            suspended, new Progress(nowNs, suspended.getAppliedIndex(), 0));
     for (SimulatedProcess process : cluster.getProcesses()) {
       Replica leader = process.findReplica(suspended.getShard());
       if (leader != null
           && leader.isLeader()
-          && !process.isPaused()
+          // A process whose CPU is saturated is paused at every sample, but still commits.
+          && (!process.isPaused() || leader.getAppliedIndex() > progress.appliedIndex())
           && leader.getAppliedIndex()
               >= Math.min(progress.targetIndex(), leader.getRaft().lastIndex())) {
         cluster.coverage.increment("suspension.progress_without_replica");
-        return new Progress(nowNs, leader.getRaft().lastIndex());
+        return new Progress(nowNs, leader.getAppliedIndex(), leader.getRaft().lastIndex());
       }
     }
     if (nowNs - progress.timeNs() > MAX_STALL_DURATION_NS) {
