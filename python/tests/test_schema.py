@@ -3,7 +3,7 @@ import pytest
 from raftgraph import RaftGraphError, put_vertex
 
 VERTEX = ("typed_account", "a")
-SCHEMA = {"vertices": {"typed_account": {"properties": {"risk": "integer"}}}}
+SCHEMA = {"vertices": {"typed_account": {"properties": {"risk": "integer"}, "indexes": ["risk"]}}}
 
 
 def write_risk(client, risk):
@@ -34,6 +34,10 @@ def test_schema_is_refused_with_examples_and_then_enforced(client):
     assert client.get_schema() == {"schema": expected_schema, "version": version}
     with pytest.raises(RaftGraphError, match="declared as integer, but the value is a string"):
         write_risk(client, "100")
+
+    page = client.scan_vertices(label="typed_account", filter={"property": "risk", "gt": 99.5})
+    assert page["used_property_index"]
+    assert [vertex["key"] for vertex in page["vertices"]] == ["a"]
 
     client.apply_schema(schema={})
     write_risk(client, "100")
