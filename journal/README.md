@@ -129,7 +129,7 @@ Every figure below is from its entry, which has the machine, the load and the no
 | [import](import.md) | Can an import reach 1M edges/s? | Two parallel passes, and pipelined requests per shard | From 613,000-818,000 to 1,016,000-1,061,000 edges/s in the last round |
 | [import-identity](import-identity.md) | How does an import recognize earlier rows? | Keys from a hash and a count of equal rows. Its matching of stored rows was **replaced** by [import-batches](import-batches.md) | Not measured |
 | [import-batches](import-batches.md) | Are two equal rows one edge? | The user names each batch | A first import from 35.3-40.6 to 14.5-18.2 s |
-| [archive](archive.md) | How does a restore to a time make both halves of every edge agree? | Only causally consistent cuts are archived, so a restore copies files and needs no rebuild | No scan of the graph at a restore or promotion |
+| [archive](archive.md) | How does a restore to a time make both halves of every edge agree? | Only causally consistent cuts are archived, so a restore copies files and needs no rebuild | A restore of 30M edges in 14-17 s, and a promotion in 11 s |
 | [lifecycle-and-backup](lifecycle-and-backup.md) | How do deletion, expiry and backup run online? | Steps without a logged cursor, expiry paced per loop, and logical backups | Read p99 during expiry from 203-254 to 6-12 ms, at a sixth of the rate |
 | [erasure-in-an-outage](erasure-in-an-outage.md) | May an erasure proceed while a shard is silent? | No: it starts only when every shard has answered | Not measured |
 

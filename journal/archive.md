@@ -31,3 +31,21 @@ The price is that one unreadable shard stops the whole cut as soon as another de
 - An increment was visible between its rename and the directory's sync. A restarted archiver continued after it, and a power loss then removed it. The archiver now syncs the object that it continues, and a standby checks that an increment continues its cut.
 - A restored replica with a damaged segment falls back to a configuration of the archived cluster, and queries nodes that do not exist. That is harmless, as after a rebuild: it trusts no configuration from before its epoch.
 - My first restored workload made no progress, because it reused the request ids of the first cluster, whose outcomes are restored.
+
+Each of these was removed in turn, with `--focus ARCHIVE`. `ArchiveChecker` failed within the first five seeds every time: the dependency of an in half, the dependency of a trim, and the time limit of a restore.
+
+## What only a real size showed
+
+- The first restore of 2.7 GB failed with `OVERLOADED`: twelve parts of 2 MiB on one connection exceeded the admission limit of its loop. The command now keeps at most 6.4 MiB in flight per node.
+- A standby whose archive had stopped growing called no node, and so outlived its promotion. It now checks its sessions every 5 s.
+- A restore took 3.1 to 3.8 times as long as copying the files, of which 5 s waited for the preferred leaders of nodes that were still warming up. Without that wait, it takes 2.1 to 2.8 times as long.
+  Verification takes 2 to 3 s of that. The nodes use about 6 CPU seconds per GB and the command 3, which I have not profiled.
+
+Reading the code found one more: a restore to a time kept the records after the last whole increment in memory. After an outage of the archiver, the metadata group is at the present in the first increment,
+so that was the whole log of the outage. It now keeps only the cut, and trims each increment as it sends it.
+
+## What remains
+
+- No rule orders the metadata group against the shards. A schema change that is in progress at the end of an archive can leave elements that violate the restored schema.
+- A standby advances only while all its nodes are up.
+- The payments benchmark takes versions for sequences, so it cannot check a restored cluster.
