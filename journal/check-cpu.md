@@ -65,3 +65,17 @@ No method has more than 7 µs. Of the execution's 55, about 15 are cache misses 
 ## Without an index
 
 Checks alone at 5,000/s with `--schema none` cost 711 µs each on `7201ca67` and 741 on 0.3.0, in one run of each at the same time. No read mechanism of the shards was measured again or deleted.
+
+## Other shapes
+
+`bench shapes` on three nodes of 3 shared cores with 1.2M edges, one run. Server CPU is in µs per read, and no answer differed. The two uncovered shapes show the noise.
+
+| Shape | Shards | Index |
+|---|--:|--:|
+| `account_risk` (a get) | 39 | 35 |
+| `top_recipients`; `common_recipients` | 56; 86 | 42; 47 |
+| `three_hops`; `money_paths` | 272; 239 | 100; 195 |
+| `device_peer_transfers`; `subgraph`; `nearest_risky` | 280; 298; 163 | 108; 122; 37 |
+| `senders`; `card_merchants` (uncovered) | 77; 46 | 75; 47 |
+
+`money_paths` gains little, and less than in [an earlier run](index-queries.md#other-shapes). It was not profiled; paths are still written as plain bytes and compacted afterwards.
