@@ -45,6 +45,12 @@ final class RecordValues {
     value.put("after", change.hasAfter() ? convertProperties(change.getAfter()) : null);
     value.put("cause", change.getCause().name());
     value.put("commit_time_ms", change.getCommitTimeMs());
+    if (!change.getPrincipal().isEmpty()) {
+      value.put("principal", change.getPrincipal());
+    }
+    if (!change.getRequestId().isEmpty()) {
+      value.put("request_id", change.getRequestId());
+    }
     return value;
   }
 

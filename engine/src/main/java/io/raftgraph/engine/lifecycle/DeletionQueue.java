@@ -12,6 +12,7 @@ import io.raftgraph.graph.state.Deletion;
 import io.raftgraph.graph.state.ShardState;
 import io.raftgraph.graph.state.SystemValue;
 import io.raftgraph.graph.state.SystemValueListener;
+import io.raftgraph.graph.store.Slice;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -147,7 +148,7 @@ final class DeletionQueue implements SystemValueListener {
             MessageType.DELETE_EDGE_BATCH,
             loop.getNowNs() + Deletions.STEP_TIMEOUT_NS,
             ShardCall.of(
-                _ -> {},
+                new Slice()::writeDelimited,
                 _ -> unblockShard(shard),
                 _ -> loop.schedule(RETRY_DELAY_NS, () -> probeShard(shard))));
   }

@@ -115,16 +115,24 @@ final class DeletionTask {
                 : deletion.getEdgeCause();
         byteCount +=
             batchesBySourceShard
-                .computeIfAbsent(sourceShard, _ -> new EdgeDeleteBatch(cause))
-                .setCause(cause)
-                .addEdge(source, cursor.label(), target, edge);
+                    .computeIfAbsent(sourceShard, _ -> new EdgeDeleteBatch(cause))
+                    .setCause(cause)
+                    .addEdge(source, cursor.label(), target, edge)
+                + deletion.getOrigin().length();
       }
     }
     return batchesBySourceShard;
   }
 
   private void sendBatch(int sourceShard, EdgeDeleteBatch batch) {
-    ShardCall call = ShardCall.of(batch::writeTo, _ -> onCallEnded(false), _ -> onCallEnded(true));
+    ShardCall call =
+        ShardCall.of(
+            request -> {
+              deletion.getOrigin().writeDelimited(request);
+              batch.writeTo(request);
+            },
+            _ -> onCallEnded(false),
+            _ -> onCallEnded(true));
     loop.getCalls()
         .callLeader(
             sourceShard,

@@ -91,7 +91,7 @@ public final class Deletions {
   }
 
   private void deleteBatch(Replica leader, Caller caller, WireReader request) {
-
+    Slice origin = new Slice().readDelimited(request);
     WireReader copy = new WireReader(request.array(), request.position(), request.remaining());
     BitSet targets =
         MutationSummary.read(copy, new MutationView(), leader.getState()).targetShards();
@@ -99,7 +99,7 @@ public final class Deletions {
     MirrorSender sender = mirrors.getSender(leader);
     long deadlineNs = leader.getLoop().getNowNs() + STEP_TIMEOUT_NS;
     if (!createGuard(leader)
-        .runStep(() -> leader.getEvaluator().deleteEdgesAtVersions(request), caller)) {
+        .runStep(() -> leader.getEvaluator().deleteEdgesAtVersions(origin, request), caller)) {
       return;
     }
     LeaderCalls.awaitCommit(

@@ -7,6 +7,7 @@ import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.TaskGuard;
 import io.raftgraph.engine.shard.Waiter;
+import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.v1.Change;
 import io.raftgraph.protocol.v1.EdgeTtl;
 import java.util.BitSet;
@@ -187,7 +188,7 @@ final class ExpirySweep {
             },
             batch);
     if (edgeCount > 0) {
-      leader.getEvaluator().deleteEdgesAtVersions(batch.createReader());
+      leader.getEvaluator().deleteEdgesAtVersions(new Slice(), batch.createReader());
       loop.getMeterRegistry().counter("raftgraph.expiry.edges").increment(edgeCount);
     }
     return edgeCount;

@@ -157,7 +157,7 @@ public enum MessageType {
   MIRROR_BATCH(
       60, 1, encodedBy("MirrorBatchHeader"), fields("bookmarkPosition:varint isSaved:boolean")),
   /** The reply follows when both halves of all edges are saved. */
-  DELETE_EDGE_BATCH(62, 1, encodedBy("MutationView"), EMPTY),
+  DELETE_EDGE_BATCH(62, 1, fields("origin:bytes mutations:rest"), EMPTY),
   COUNT_EXPIRED_EDGES(
       63, 1, protobuf(CountExpiredRequest.class), protobuf(CountExpiredReply.class)),
   FLUSH_MIRRORS(

@@ -181,7 +181,7 @@ final class ShardWriteHandler {
 
       window.retainNextOutcome(leader.getEvaluator(), attemptTime);
 
-      outcome = evaluateRequest(leader, identity, request);
+      outcome = evaluateRequest(leader, header, request);
     }
     if (outcome == null) {
       requestRetry(
@@ -260,9 +260,9 @@ final class ShardWriteHandler {
   }
 
   private static @Nullable RequestOutcome evaluateRequest(
-      Replica leader, RequestIdentity identity, WireReader request) {
+      Replica leader, ShardWriteHeader header, WireReader request) {
     try {
-      return leader.getEvaluator().evaluate(identity, request);
+      return leader.getEvaluator().evaluate(header.identity(), header.origin(), request);
     } catch (CorruptFileException e) {
       throw e;
     } catch (RuntimeException e) {

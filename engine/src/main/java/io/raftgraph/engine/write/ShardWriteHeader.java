@@ -1,6 +1,8 @@
 package io.raftgraph.engine.write;
 
+import io.raftgraph.graph.log.Origins;
 import io.raftgraph.graph.outcome.RequestIdentity;
+import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 
@@ -9,6 +11,7 @@ import io.raftgraph.protocol.wire.WireWriter;
  *
  * @param isIdReused whether another body has claimed the request's id
  * @param awaitsInHalves false for {@code wait_for: SOURCE}
+ * @param origin see {@link Origins}. A decoded one is valid as long as the input
  * @param remainingMs the time until the request's timeout
  * @param writerId 0 if the request is not fenced; {@code writerEpoch} is then not encoded
  */
@@ -17,6 +20,7 @@ record ShardWriteHeader(
     boolean isIdReused,
     boolean awaitsInHalves,
     AttemptTime attemptTime,
+    Slice origin,
     long remainingMs,
     long writerId,
     long writerEpoch) {
@@ -26,17 +30,26 @@ record ShardWriteHeader(
     boolean isIdReused = input.readBoolean();
     boolean awaitsInHalves = input.readBoolean();
     AttemptTime attemptTime = AttemptTime.decode(input);
+    Slice origin = new Slice().readDelimited(input);
     long remainingMs = input.readVarint();
     long writerId = input.readVarint();
     long writerEpoch = writerId == 0 ? 0 : input.readVarint();
     return new ShardWriteHeader(
-        identity, isIdReused, awaitsInHalves, attemptTime, remainingMs, writerId, writerEpoch);
+        identity,
+        isIdReused,
+        awaitsInHalves,
+        attemptTime,
+        origin,
+        remainingMs,
+        writerId,
+        writerEpoch);
   }
 
   void encode(WireWriter output) {
     identity.encode(output);
     output.writeBoolean(isIdReused).writeBoolean(awaitsInHalves);
     attemptTime.encode(output);
+    origin.writeDelimited(output);
     output.writeVarint(remainingMs).writeVarint(writerId);
     if (writerId != 0) {
       output.writeVarint(writerEpoch);
@@ -45,6 +58,6 @@ record ShardWriteHeader(
 
   ShardWriteHeader withReusedId() {
     return new ShardWriteHeader(
-        identity, true, awaitsInHalves, attemptTime, remainingMs, writerId, writerEpoch);
+        identity, true, awaitsInHalves, attemptTime, origin, remainingMs, writerId, writerEpoch);
   }
 }

@@ -8,6 +8,7 @@ import io.raftgraph.engine.retention.ClusterCapacity;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.RequestContext;
 import io.raftgraph.engine.runtime.RequestStage;
+import io.raftgraph.graph.log.Origins;
 import io.raftgraph.graph.mutation.FieldChecks;
 import io.raftgraph.graph.mutation.MutationValidator;
 import io.raftgraph.graph.mutation.MutationView;
@@ -80,7 +81,8 @@ final class WriteCoordinator {
           ErrorCode.OVERLOADED, "unanswered writes exceed write.inflight.size; retry with backoff");
     }
     RequestKey key = createKey(context);
-    WriteOperation operation = new WriteOperation(this, context, request.mutationCount);
+    Slice origin = Origins.encode(context.getPrincipal(), request.requestId);
+    WriteOperation operation = new WriteOperation(this, context, origin, request.mutationCount);
     int bodyHash = splitMutations(operation);
     // Checked last, so that an oversized field is named.
     FieldChecks.checkSize("the request", operation.getByteCount(), Limits.MAX_REQUEST_BYTES);

@@ -8,6 +8,7 @@ import io.raftgraph.engine.runtime.RequestStage;
 import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.graph.mutation.ResultReader;
 import io.raftgraph.graph.outcome.RequestIdentity;
+import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.Bookmark;
 import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.v1.ErrorCode;
@@ -27,6 +28,7 @@ final class WriteOperation {
 
   private final WriteCoordinator coordinator;
   private final RequestContext context;
+  private final Slice origin;
   private final List<ShardPart> parts = new ArrayList<>(1);
   private final ShardPart[] partsByMutation;
   private final Bookmark.Encoder bookmark = new Bookmark.Encoder();
@@ -46,7 +48,9 @@ final class WriteOperation {
   private @Nullable ErrorDetail claimError;
   private MessageType callType = MessageType.SHARD_WRITE;
 
-  WriteOperation(WriteCoordinator coordinator, RequestContext context, int mutationCount) {
+  WriteOperation(
+      WriteCoordinator coordinator, RequestContext context, Slice origin, int mutationCount) {
+    this.origin = origin;
     this.coordinator = coordinator;
     this.context = context;
     this.partsByMutation = new ShardPart[mutationCount];
@@ -158,6 +162,7 @@ final class WriteOperation {
             isIdReused,
             awaitsInHalves,
             attemptTime,
+            origin,
             TimeUnit.NANOSECONDS.toMillis(remainingNs),
             writerId,
             writerEpoch)

@@ -36,6 +36,9 @@ public final class ChangeView {
   /** An encoded {@code PropertyMap}; meaningful only if {@link #isPut}. */
   public final Slice after = new Slice();
 
+  /** See {@link Origins}. */
+  public final Slice origin = new Slice();
+
   public long sequence;
   public Operation operation = Operation.OPERATION_UNSPECIFIED;
   public Cause cause = Cause.WRITE;
@@ -123,19 +126,19 @@ public final class ChangeView {
       cause = Cause.forNumber(array[offset + 1]);
       offset += 2;
     }
-    vertexVersionOffset =
-        isField(array[offset], Change.VERSION_FIELD_NUMBER)
-            ? skipTag(offset).readVarint() - sequence
-            : 0;
+    vertexVersionOffset = 0;
+    if (isField(array[offset], Change.VERSION_FIELD_NUMBER)) {
+      vertexVersionOffset = skipTag(offset).readVarint() - sequence;
+      offset = fields.position();
+    }
+    offset = skipVarint(array, offset + 1);
+    origin.wrap(array, offset, encoded.end() - offset);
     return this;
   }
 
   /** Decodes the edge field at {@code offset}, and returns the offset after it. */
   private int decodeEdge(byte[] array, int offset) {
-    do {
-      offset++;
-    } while (array[offset] < 0);
-    offset = readField(array, offset + 1, source);
+    offset = readField(array, skipVarint(array, offset + 1), source);
     offset = readField(array, offset, label);
     offset = readField(array, offset, target);
     if (isField(array[offset], Edge.KEY_FIELD_NUMBER)) {
@@ -156,6 +159,13 @@ public final class ChangeView {
     }
     result.wrap(array, offset + 2, length);
     return offset + 2 + length;
+  }
+
+  private static int skipVarint(byte[] array, int offset) {
+    while (array[offset] < 0) {
+      offset++;
+    }
+    return offset + 1;
   }
 
   private WireReader skipTag(int tagOffset) {
@@ -185,6 +195,9 @@ public final class ChangeView {
       writeLongField(output, Change.VERSION_FIELD_NUMBER, getVertexVersion());
     }
     writeLongField(output, Change.COMMIT_TIME_MS_FIELD_NUMBER, commitTimeMs);
+    if (!origin.isEmpty()) {
+      origin.writeTo(output);
+    }
     return labelOffset;
   }
 

@@ -11,9 +11,10 @@ package io.raftgraph.graph.log;
  * shortened payload = version:u8 loggedTimeMs:i64 firstSequence:i64 changeCount:i32
  *     plainLength:i32 contentLength:i32 content padding
  * content, by version = 2: zstd(record*) | 3: packed body | 4: zstd(packed body)
- * packed body = dictionary (packed change | kind + 128:u8, delimited body)*
+ * packed body = dictionary (packed change | kind + 128:u8, delimited body | packed origin)*
  * packed change = operation + 8 * hasBefore + 16 * cause + 64 * hasVersionOffset:u8,
  *     vertexVersionOffset:varint?, {@link PackedElement}
+ * packed origin = 128:u8, delimited {@link Origins origin} of the following changes; at first empty
  * </pre>
  *
  * The kind of a change is its {@code Change.Operation} number; the others are {@link HiddenRecord}

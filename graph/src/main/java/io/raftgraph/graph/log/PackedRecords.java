@@ -20,6 +20,9 @@ final class PackedRecords {
   private static final int HAS_VERSION_OFFSET = 0x40;
   private static final int HIDDEN = 0x80;
 
+  /** No hidden record has the code 0. */
+  private static final int ORIGIN = HIDDEN;
+
   /** By number, which equals the ordinal. */
   private static final Change.Operation[] OPERATIONS = Change.Operation.values();
 
@@ -43,9 +46,13 @@ final class PackedRecords {
   static boolean packRecords(byte[] payload, WireWriter buffer, WireWriter output) {
     ElementPacker packer = new ElementPacker(buffer.clear());
     ChangeView change = new ChangeView();
+    Slice origin = new Slice();
     for (EntryReader entry = new EntryReader().wrap(payload); entry.nextRecord(); ) {
       if (entry.isChange()) {
-        packChange(change.decode(entry.body()), packer, buffer);
+        if (!change.decode(entry.body()).origin.equals(origin)) {
+          origin.wrap(change.origin).writeDelimited(buffer.writeByte(ORIGIN));
+        }
+        packChange(change, packer, buffer);
       } else {
         entry.body().writeDelimited(buffer.writeByte(HIDDEN | entry.operationNumber()));
       }
@@ -74,6 +81,7 @@ final class PackedRecords {
   void wrap(Slice body, long firstSequence) {
     element.readDictionary(input.wrap(body.array(), body.offset(), body.length()));
     change.sequence = firstSequence - 1;
+    change.origin.wrap(body.array(), 0, 0);
   }
 
   boolean nextRecord() {
@@ -81,6 +89,10 @@ final class PackedRecords {
       return false;
     }
     flags = input.readByte();
+    if (flags == ORIGIN) {
+      change.origin.readDelimited(input);
+      flags = input.readByte();
+    }
     if (!isChange()) {
       hiddenBody.readDelimited(input);
       return true;

@@ -40,6 +40,7 @@ public final class CompiledSchema {
   private final Labels vertices;
   private final Labels edges;
   private final IndexLayout indexLayout;
+  private final Attribution attribution;
   private final Map<Slice, List<Slice>> windowAggregates;
   private final Map<Slice, List<Slice>> propertyIndexes;
 
@@ -50,6 +51,7 @@ public final class CompiledSchema {
     vertices = new Labels(ElementKind.VERTEX, schema);
     edges = new Labels(ElementKind.EDGE, schema);
     indexLayout = new IndexLayout(schema);
+    attribution = Attribution.parse(schema);
     windowAggregates = WindowDeclarations.compileDeclarations(message);
     propertyIndexes = IndexDeclarations.compileDeclarations(message);
   }
@@ -71,6 +73,10 @@ public final class CompiledSchema {
   /** Returns the indexed properties by vertex label, for the labels that have any. */
   public Map<Slice, List<Slice>> getPropertyIndexes() {
     return propertyIndexes;
+  }
+
+  public Attribution getAttribution() {
+    return attribution;
   }
 
   public boolean isStrict() {

@@ -24,16 +24,19 @@ public final class Deletion {
   private final long[] lastVersions;
 
   private final @Nullable RequestKey versionKey;
+  private final Slice origin;
 
   private Deletion(
       DeleteEdges selector,
       boolean includesVertex,
       long[] lastVersions,
-      @Nullable RequestKey versionKey) {
+      @Nullable RequestKey versionKey,
+      Slice origin) {
     this.selector = selector;
     this.includesVertex = includesVertex;
     this.lastVersions = lastVersions;
     this.versionKey = versionKey;
+    this.origin = origin;
   }
 
   /** Returns the prefix of the system value keys of the deletions that {@code request} started. */
@@ -49,11 +52,17 @@ public final class Deletion {
     long[] lastVersions = new long[input.readVarint32()];
     Arrays.setAll(lastVersions, _ -> input.readVarint());
     RequestKey versionKey = input.hasRemaining() ? RequestKey.decode(input) : null;
-    return new Deletion(selector, includesVertex, lastVersions, versionKey);
+    Slice origin = input.hasRemaining() ? new Slice().readDelimited(input) : new Slice();
+    return new Deletion(selector, includesVertex, lastVersions, versionKey, origin);
   }
 
   public DeleteEdges getSelector() {
     return selector;
+  }
+
+  /** Returns the origin that every change of this deletion records. */
+  public Slice getOrigin() {
+    return origin;
   }
 
   public Slice getVertex() {
@@ -84,9 +93,12 @@ public final class Deletion {
     return versionKey;
   }
 
-  static byte[] appendVersionKey(byte[] encoded, RequestKey versionKey) {
+  static byte[] appendRequest(byte[] encoded, RequestKey versionKey, Slice origin) {
     WireWriter output = new WireWriter().writeRaw(encoded);
     versionKey.encode(output);
+    if (!origin.isEmpty()) {
+      origin.writeDelimited(output);
+    }
     return output.toByteArray();
   }
 

@@ -92,7 +92,7 @@ final class DeletionEvaluator {
     Arrays.setAll(lastVersions, evaluator::getReceivedVersion);
     lastVersions[state.getShard()] = evaluator.getNextVersion() - 1;
     stagedDeletions.add(Deletion.encode(selector, includesVertex, lastVersions));
-    stagedBytes += stagedDeletions.getLast().length;
+    stagedBytes += stagedDeletions.getLast().length + graph.origin.length();
     if (includesVertex) {
       stagedVertices.add(mutation.vertex.copy());
     }
@@ -119,8 +119,8 @@ final class DeletionEvaluator {
     int suffix = 0;
     for (int index = 0; index < stagedDeletions.size(); index++) {
       byte[] deletion =
-          Deletion.appendVersionKey(
-              stagedDeletions.get(index), DeletionVersions.getKey(request, index));
+          Deletion.appendRequest(
+              stagedDeletions.get(index), DeletionVersions.getKey(request, index), graph.origin);
       // A deletion can outlast its request's outcome, and the request id may then be used again.
       while (!evaluator.compareAndSetSystemValue(prefix + suffix, 0, deletion)) {
         suffix++;
@@ -147,6 +147,7 @@ final class DeletionEvaluator {
           return erasuresByKey.isEmpty() ? null : erasuresByKey;
         });
     evaluator.setSystemValue(key, null);
+    graph.origin.wrap(deletion.getOrigin());
     long version =
         deletion.includesVertex() ? deleteVertex(deletion) : evaluator.getNextVersion() - 1;
     RequestKey versionKey = deletion.getVersionKey();

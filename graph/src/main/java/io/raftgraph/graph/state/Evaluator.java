@@ -3,6 +3,7 @@ package io.raftgraph.graph.state;
 import io.raftgraph.graph.log.EntryCompression;
 import io.raftgraph.graph.log.EntryWriter;
 import io.raftgraph.graph.log.HiddenRecord;
+import io.raftgraph.graph.log.Origins;
 import io.raftgraph.graph.mutation.MutationView;
 import io.raftgraph.graph.mutation.Rejection;
 import io.raftgraph.graph.mutation.Rejection.RejectedException;
@@ -10,6 +11,7 @@ import io.raftgraph.graph.mutation.ResultWriter;
 import io.raftgraph.graph.outcome.RequestIdentity;
 import io.raftgraph.graph.outcome.RequestKey;
 import io.raftgraph.graph.outcome.RequestOutcome;
+import io.raftgraph.graph.schema.Attribution;
 import io.raftgraph.graph.schema.SchemaEnforcer;
 import io.raftgraph.graph.schema.ShardSchema;
 import io.raftgraph.graph.store.EdgeCursor;
@@ -138,14 +140,21 @@ public final class Evaluator {
     return pending != null ? pending : state.getOutcomes().find(key);
   }
 
+  /** Evaluates a request that has no origin. */
+  public @Nullable RequestOutcome evaluate(RequestIdentity identity, WireReader input) {
+    return evaluate(identity, new Slice(), input);
+  }
+
   /**
    * Evaluates the remaining mutations of {@code input} atomically and logs the outcome, also if it
    * is a rejection. The request must have no outcome yet. An exception leaves no effect.
    *
+   * @param origin see {@link Origins}; the schema decides how much of it the changes record
    * @return null if the request must wait for a deletion or a schema change; nothing is logged, and
    *     the request may be retried
    */
-  public @Nullable RequestOutcome evaluate(RequestIdentity identity, WireReader input) {
+  public @Nullable RequestOutcome evaluate(
+      RequestIdentity identity, Slice origin, WireReader input) {
     openEntry();
     callCount++;
     int startSize = entry.size();
@@ -153,6 +162,8 @@ public final class Evaluator {
     long startReadBytes = graph.readBytes;
     int mutationIndex = 0;
     results.begin();
+    Attribution attribution = schema.getRules().state().accepted().getAttribution();
+    graph.origin.wrap(origin.array(), origin.offset(), attribution.getRecordedLength(origin));
     try {
       for (int prefetchedEnd = 0; input.hasRemaining(); mutationIndex++) {
         if (input.position() >= prefetchedEnd) {
@@ -181,6 +192,8 @@ public final class Evaluator {
     } catch (RuntimeException e) {
       rollBack(startSize, startSequence);
       throw e;
+    } finally {
+      graph.clearOrigin();
     }
     RequestOutcome outcome = new RequestOutcome(identity, Slice.of(results.toByteArray()));
     logOutcome(outcome);
@@ -247,13 +260,16 @@ public final class Evaluator {
   /**
    * Evaluates the conditional {@code DELETE_EDGE} mutations of {@code input}, skipping those whose
    * condition fails. Idempotent, so it needs no outcome. An exception leaves no effect.
+   *
+   * @param origin the changes record all of it
    */
-  public void deleteEdgesAtVersions(WireReader input) {
+  public void deleteEdgesAtVersions(Slice origin, WireReader input) {
 
     openEntry();
     callCount++;
     int startSize = entry.size();
     long startSequence = entry.nextSequence();
+    graph.origin.wrap(origin);
     try {
       for (int prefetchedEnd = 0; input.hasRemaining(); ) {
         if (input.position() >= prefetchedEnd) {
@@ -264,6 +280,8 @@ public final class Evaluator {
     } catch (RuntimeException e) {
       rollBack(startSize, startSequence);
       throw e;
+    } finally {
+      graph.clearOrigin();
     }
   }
 
@@ -280,7 +298,11 @@ public final class Evaluator {
 
   /** Logs the last step of the {@link Deletion} under {@code key}, whose edges are all deleted. */
   public void finishDeletion(String key) {
-    deletions.finishDeletion(key);
+    try {
+      deletions.finishDeletion(key);
+    } finally {
+      graph.clearOrigin();
+    }
   }
 
   /** Returns the encoded length of all unfinished deletions. */
@@ -297,7 +319,11 @@ public final class Evaluator {
   public boolean acceptMirrors(MirrorBatchHeader header, WireReader input) {
     openEntry();
     callCount++;
-    return mirrors.acceptBatch(header, input);
+    try {
+      return mirrors.acceptBatch(header, input);
+    } finally {
+      graph.clearOrigin();
+    }
   }
 
   /** Logs that {@code peerShard} saved the mirrors through {@code version} by {@code peerIndex}. */

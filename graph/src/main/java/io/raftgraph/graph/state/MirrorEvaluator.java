@@ -88,6 +88,7 @@ final class MirrorEvaluator {
         if (isDiverged) {
           readLocalBeforeImage();
         }
+        graph.origin.wrap(mirror.origin);
         graph.appendMirror(mirror);
       }
     }

@@ -58,6 +58,9 @@ final class PendingGraph {
    */
   long readBytes;
 
+  /** The origin of the changes that are appended. Empty between the calls of the evaluator. */
+  final Slice origin = new Slice();
+
   private final GraphStore applied;
   private final EntryWriter entry;
   private final PendingChanges changes;
@@ -207,6 +210,7 @@ final class PendingGraph {
       Slice vertex, @Nullable Element before, @Nullable Slice after, Cause cause) {
     vertexChange.operation = after == null ? Operation.DELETE_VERTEX : Operation.PUT_VERTEX;
     vertexChange.source.wrap(vertex);
+    vertexChange.origin.wrap(origin);
     setImages(vertexChange, before, after, cause);
     changes.add(entry.appendChange(vertexChange), hashVertex(vertex), 0);
     if (after == null) {
@@ -215,7 +219,12 @@ final class PendingGraph {
     return vertexChange.getVertexVersion();
   }
 
+  void clearOrigin() {
+    origin.wrap(noProperties);
+  }
+
   void appendEdgeChange(ChangeView change) {
+    change.origin.wrap(origin);
     long ownerHash = hashVertex(change.getOwner());
     changes.add(
         entry.appendChange(change),

@@ -6,6 +6,7 @@ import io.raftgraph.graph.log.ChangeView;
 import io.raftgraph.graph.log.EntryCompression;
 import io.raftgraph.graph.log.EntryWriter;
 import io.raftgraph.graph.log.HiddenRecord;
+import io.raftgraph.graph.log.Origins;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.v1.Change;
 import io.raftgraph.protocol.v1.Property;
@@ -20,6 +21,7 @@ class PackedEntryTest {
   private static final int SHARD_COUNT = 3;
 
   private final Random random = new Random(1);
+  private Slice origin = new Slice();
   private int nameCount;
   private int maxLabelLength;
 
@@ -81,6 +83,10 @@ class PackedEntryTest {
     change.edgeVersion = change.isInEdge() ? random.nextLong(1, Long.MAX_VALUE) : sequence;
     change.before.wrap(createProperties());
     change.after.wrap(createProperties());
+    if (random.nextInt(4) == 0) {
+      origin = Origins.encode(random.nextBoolean() ? "" : createName(150), Slice.of(createText()));
+    }
+    change.origin.wrap(origin);
     return change;
   }
 

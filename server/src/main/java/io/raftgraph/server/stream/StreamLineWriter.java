@@ -38,6 +38,12 @@ public final class StreamLineWriter {
     writeField("after", change.hasAfter() ? change.getAfter() : null);
     generator.writeStringField("cause", change.getCause().name());
     generator.writeNumberField("commit_time_ms", change.getCommitTimeMs());
+    if (!change.getPrincipal().isEmpty()) {
+      generator.writeStringField("principal", change.getPrincipal());
+    }
+    if (!change.getRequestId().isEmpty()) {
+      generator.writeStringField("request_id", change.getRequestId());
+    }
     endLine();
   }
 

@@ -44,6 +44,7 @@ import io.raftgraph.protocol.v1.VerifyReplicasRequest;
 import io.raftgraph.protocol.v1.VerifyReplicasResponse;
 import io.raftgraph.protocol.v1.WriteRequest;
 import io.raftgraph.protocol.v1.WriteResponse;
+import io.raftgraph.testing.history.AttributionChecker;
 import io.raftgraph.testing.history.History;
 import java.util.Arrays;
 import java.util.function.Consumer;
@@ -175,7 +176,9 @@ final class ClientConnection extends ScheduledRequest implements RequestContext 
 
   @Override
   public String getPrincipal() {
-    return "";
+    return cluster.hasPrincipals && request instanceof WriteRequest write
+        ? AttributionChecker.getPrincipal(write)
+        : "";
   }
 
   @Override

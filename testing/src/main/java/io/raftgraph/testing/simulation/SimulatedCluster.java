@@ -36,6 +36,10 @@ final class SimulatedCluster implements AutoCloseable {
   final Profile profile;
   final Settings settings;
   final Coverage coverage;
+
+  /** Whether writes have a principal, as with authentication. */
+  boolean hasPrincipals;
+
   final Network network;
   final CommitObserver observer;
   final LogCopies logCopies;

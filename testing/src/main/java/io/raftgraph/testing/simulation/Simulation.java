@@ -60,6 +60,8 @@ final class Simulation implements AutoCloseable {
       profile = profile.withFrequentFault(scheduler.drawElement(frequentFaultChoices));
     }
     try (Simulation simulation = new Simulation(scheduler, profile, coverage)) {
+      AttributionOperator attribution =
+          scheduler.drawChance(0.5) ? new AttributionOperator(simulation.cluster) : null;
       simulation.diversifyLoad(evolvingProbability);
       if (scheduler.drawChance(0.2)) {
         simulation.startReusedIdProbe(false);
@@ -67,6 +69,9 @@ final class Simulation implements AutoCloseable {
       simulation.faults.startRandomFaults();
       scheduler.runFor(FAULT_PHASE_NS);
       simulation.healAndCheck();
+      if (attribution != null) {
+        attribution.checkChanges(simulation.clients.history);
+      }
       coverage.add("simulator.events", scheduler.getEventCount());
       simulation.cluster.observer.getEntries(0).stream()
           .filter(entry -> entry.type() == Entry.COMMAND)

@@ -1,7 +1,9 @@
 package io.raftgraph.engine.write;
 
+import io.raftgraph.graph.log.Origins;
 import io.raftgraph.graph.outcome.RequestIdentity;
 import io.raftgraph.graph.outcome.RequestKey;
+import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.testing.upgrade.Samples;
@@ -18,7 +20,16 @@ public final class WriteSamples {
           for (AttemptTime.Source source : AttemptTime.Source.values()) {
             AttemptTime time = new AttemptTime(205, source);
             long writerId = source == AttemptTime.Source.CLIENT ? 207 : 0;
-            new ShardWriteHeader(identity, false, true, time, 206, writerId, 208).encode(output);
+            new ShardWriteHeader(
+                    identity,
+                    false,
+                    true,
+                    time,
+                    Origins.encode("job", Slice.of("id")),
+                    206,
+                    writerId,
+                    208)
+                .encode(output);
           }
         });
     samples.add(

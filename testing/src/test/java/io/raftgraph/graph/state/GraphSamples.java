@@ -7,6 +7,7 @@ import io.raftgraph.client.Mutations;
 import io.raftgraph.engine.wire.FeatureRange;
 import io.raftgraph.graph.log.EntryCompression;
 import io.raftgraph.graph.log.HiddenRecord;
+import io.raftgraph.graph.log.Origins;
 import io.raftgraph.graph.mutation.MutationValidator;
 import io.raftgraph.graph.mutation.ResultReader;
 import io.raftgraph.graph.outcome.RequestIdentity;
@@ -68,7 +69,9 @@ public final class GraphSamples {
     byte[] deletion =
         Deletion.encode(
             DeleteEdges.newBuilder().setVertex(SOURCE).build(), true, new long[] {201, 202});
-    samples.add("Deletion", Deletion.appendVersionKey(deletion, identity.key()));
+    Slice origin = Origins.encode("job", Slice.of("id"));
+    samples.add("Deletion", Deletion.appendRequest(deletion, identity.key(), origin));
+    samples.add("Origins", origin.toByteArray());
     for (HiddenRecord kind : HiddenRecord.values()) {
       samples.add("HiddenRecord " + kind, new byte[] {(byte) kind.code});
     }
@@ -92,7 +95,11 @@ public final class GraphSamples {
 
     WireWriter mutations = new WireWriter();
     encodeMutations(createMutations(), mutations);
-    RequestOutcome outcome = evaluator.evaluate(identity, new WireReader(mutations.toByteArray()));
+    RequestOutcome outcome =
+        evaluator.evaluate(
+            identity,
+            Origins.encode("job", Slice.of("id")),
+            new WireReader(mutations.toByteArray()));
     assertThat(new ResultReader(new WireReader(outcome.results().toByteArray())).rejection())
         .isNull();
     evaluator.setSystemValue("absent", null);
