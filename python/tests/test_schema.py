@@ -3,7 +3,8 @@ import pytest
 from raftgraph import RaftGraphError, put_vertex
 
 VERTEX = ("typed_account", "a")
-SCHEMA = {"vertices": {"typed_account": {"properties": {"risk": "integer"}, "indexes": ["risk"]}}}
+ACCOUNT = {"properties": {"risk": "integer"}, "indexes": ["risk"], "index_names": {}}
+SCHEMA = {"vertices": {"typed_account": ACCOUNT}}
 
 
 def write_risk(client, risk):

@@ -1,4 +1,10 @@
 package io.raftgraph.cypher.ast;
 
-/** A parsed statement. With {@code explain}, it is planned and not executed. */
-public record Statement(Query query, boolean explain) {}
+import io.raftgraph.cypher.graph.IndexCommand;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A parsed statement. With {@code explain}, it is planned and not executed. A {@code command} has a
+ * {@code query} without branches.
+ */
+public record Statement(Query query, boolean explain, @Nullable IndexCommand command) {}

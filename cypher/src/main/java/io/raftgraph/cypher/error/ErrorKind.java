@@ -43,6 +43,8 @@ public enum ErrorKind {
   SEMANTIC_ERROR("ClientError.Statement.SemanticError"),
   ENTITY_NOT_FOUND("ClientError.Statement.EntityNotFound"),
   CONSTRAINT_VIOLATION("ClientError.Schema.ConstraintValidationFailed"),
+  INDEX_EXISTS("ClientError.Schema.EquivalentSchemaRuleAlreadyExists"),
+  INDEX_NOT_FOUND("ClientError.Schema.IndexNotFound"),
   /** A budget is exhausted. It is not transient, because a driver's retry would fail again. */
   LIMIT_EXCEEDED("ClientError.Statement.ArgumentError"),
   TIMED_OUT("ClientError.Transaction.TransactionTimedOut"),

@@ -18,42 +18,52 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The operators that bind the first element of a pattern. */
 final class AnchorOperators {
   private AnchorOperators() {}
 
-  /** One scan serves a batch. A single row streams it, so that a limit stops it. */
   static RowOperator createScan(Step.Scan scan, List<PushedPredicate> predicates) {
     return RowOperators.createPerBatch(
-        (batch, execution, downstream) -> {
-          List<Condition> conditions =
-              predicates.stream()
-                  .flatMap(predicate -> Stream.ofNullable(predicate.toCondition(batch, execution)))
-                  .limit(PushedPredicate.MAX_CONDITIONS)
-                  .toList();
-          List<VertexId> scanned = new ArrayList<>();
-          RowBuffer memory = new RowBuffer(execution.getBudget());
-          Row first = batch.getFirst();
-          execution
-              .getReader()
-              .scanVertices(
-                  scan.label(),
-                  conditions,
-                  page -> {
-                    if (batch.size() > 1) {
-                      memory.retain(execution.getBudget().estimateBytes(page));
-                      scanned.addAll(page);
-                    }
-                    RowOperators.emitEach(first, scan.slot(), page, execution, downstream);
-                    downstream.flush();
-                    return batch.stream().anyMatch(row -> downstream.needsRows(row.group()));
-                  });
-          for (Row row : batch.subList(1, batch.size())) {
-            RowOperators.emitEach(row, scan.slot(), scanned, execution, downstream);
-          }
-          memory.clear();
-        });
+        (batch, execution, downstream) ->
+            scanVertices(scan.slot(), scan.label(), predicates, batch, execution, downstream));
+  }
+
+  /** One scan serves a batch. A single row streams it, so that a limit stops it. */
+  static void scanVertices(
+      int slot,
+      @Nullable String label,
+      List<PushedPredicate> predicates,
+      List<Row> batch,
+      Execution execution,
+      Sink downstream) {
+    List<Condition> conditions =
+        predicates.stream()
+            .flatMap(predicate -> Stream.ofNullable(predicate.toCondition(batch, execution)))
+            .limit(PushedPredicate.MAX_CONDITIONS)
+            .toList();
+    List<VertexId> scanned = new ArrayList<>();
+    RowBuffer memory = new RowBuffer(execution.getBudget());
+    Row first = batch.getFirst();
+    execution
+        .getReader()
+        .scanVertices(
+            label,
+            conditions,
+            page -> {
+              if (batch.size() > 1) {
+                memory.retain(execution.getBudget().estimateBytes(page));
+                scanned.addAll(page);
+              }
+              RowOperators.emitEach(first, slot, page, execution, downstream);
+              downstream.flush();
+              return batch.stream().anyMatch(row -> downstream.needsRows(row.group()));
+            });
+    for (Row row : batch.subList(1, batch.size())) {
+      RowOperators.emitEach(row, slot, scanned, execution, downstream);
+    }
+    memory.clear();
   }
 
   static RowOperator createKeyLookUp(Step.LookUpKeys lookUp, Evaluator keys) {

@@ -5,6 +5,7 @@ import static io.raftgraph.cypher.value.Null.NULL;
 import io.raftgraph.cypher.budget.Budget;
 import io.raftgraph.cypher.error.CypherException;
 import io.raftgraph.cypher.error.ErrorKind;
+import io.raftgraph.cypher.graph.IndexCommand;
 import io.raftgraph.cypher.plan.Notification;
 import io.raftgraph.cypher.plan.Plan;
 import io.raftgraph.cypher.plan.PlanPrinter;
@@ -42,6 +43,11 @@ public final class CompiledStatement {
     return plan.statement().query().writes();
   }
 
+  /** Returns whether it is a command on indexes, and so needs the permission to administer. */
+  public boolean changesIndexes() {
+    return plan.statement().command() != null;
+  }
+
   /** Returns whether it has {@code IN TRANSACTIONS}, and so needs a transaction of its own. */
   public boolean commitsBatches() {
     return isWriting()
@@ -76,12 +82,15 @@ public final class CompiledStatement {
       Map<String, Object> parameters,
       Budget budget,
       Consumer<List<Object>> consumer) {
+    IndexCommand command = plan.statement().command();
     return transaction.runStatement(
         isWriting(),
         budget,
         (reader, writer) -> {
           reader.checkNames(plan.statement().schemaNames());
-          if (!isExplain()) {
+          if (!isExplain() && command != null) {
+            transaction.addIndexCommand(command);
+          } else if (!isExplain()) {
             checkParameters(parameters, budget);
             run(new Execution(transaction, reader, writer, budget, parameters), consumer);
           }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.raftgraph.cypher.budget.Budget;
 import io.raftgraph.cypher.function.Environment;
 import io.raftgraph.cypher.function.RegularExpression;
+import io.raftgraph.cypher.graph.NamedIndex;
 import io.raftgraph.cypher.graph.PropertySelection;
 import io.raftgraph.cypher.graph.SchemaName;
 import io.raftgraph.cypher.semantic.Term;
@@ -118,6 +119,11 @@ final class Execution implements Environment {
   @Override
   public List<String> listLabels(SchemaName.Kind kind) {
     return reader.listLabels(kind);
+  }
+
+  @Override
+  public List<NamedIndex> listIndexes() {
+    return reader.listIndexes();
   }
 
   @Override

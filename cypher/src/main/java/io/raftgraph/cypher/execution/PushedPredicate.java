@@ -42,6 +42,7 @@ record PushedPredicate(PropertyPredicate predicate, Evaluator value, Evaluator o
         switch (predicate.relation()) {
           case EQ, NE, EXISTS -> StorableValues.isScalar(common);
           case LT, LTE, GT, GTE -> StorableValues.isScalar(common) && !(common instanceof Boolean);
+          case STARTS_WITH -> common instanceof String && StorableValues.isScalar(common);
           case IN ->
               common instanceof List<?> list
                   && list.size() <= MAX_LIST_SIZE

@@ -25,6 +25,10 @@ final class StepCompiler {
     return switch (step) {
       case Step.Scan scan ->
           AnchorOperators.createScan(scan, PushedPredicate.compileAll(scan.conditions(), terms));
+      case Step.LookUpProperty lookUp ->
+          RowOperators.createPerBatch(
+              new PropertyLookUpOperator(
+                  lookUp, PushedPredicate.compileAll(lookUp.conditions(), terms)));
       case Step.LookUpKeys lookUp ->
           AnchorOperators.createKeyLookUp(lookUp, terms.compile(lookUp.keys()));
       case Step.LookUpElementIds lookUp ->

@@ -1,6 +1,7 @@
 package io.raftgraph.cypher.function;
 
 import io.raftgraph.cypher.budget.Budget;
+import io.raftgraph.cypher.graph.NamedIndex;
 import io.raftgraph.cypher.graph.SchemaName;
 import io.raftgraph.cypher.value.VertexId;
 import java.time.Instant;
@@ -24,6 +25,8 @@ public interface Environment {
 
   /** Returns the sorted labels of all vertices or of all edges. */
   List<String> listLabels(SchemaName.Kind kind);
+
+  List<NamedIndex> listIndexes();
 
   enum TimeSource {
     TRANSACTION,

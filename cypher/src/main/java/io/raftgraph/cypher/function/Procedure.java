@@ -22,6 +22,10 @@ public enum Procedure {
       "db.relationshipTypes",
       List.of("relationshipType"),
       environment -> listLabels(environment, SchemaName.Kind.EDGE_LABEL)),
+  INDEXES(
+      "db.indexes",
+      List.of("name", "type", "entityType", "labelsOrTypes", "properties"),
+      Procedure::listIndexes),
   COMPONENTS(
       "dbms.components",
       List.of("name", "versions", "edition"),
@@ -72,6 +76,19 @@ public enum Procedure {
           Signature.of(StaticType.ANY),
           (_, environment) -> procedure.readRows.apply(environment));
     }
+  }
+
+  private static List<?> listIndexes(Environment environment) {
+    return environment.listIndexes().stream()
+        .map(
+            index ->
+                List.of(
+                    index.name(),
+                    "RANGE",
+                    "NODE",
+                    List.of(index.target().label()),
+                    List.of(index.target().property())))
+        .toList();
   }
 
   private static List<?> listLabels(Environment environment, SchemaName.Kind kind) {

@@ -7,7 +7,7 @@ package io.raftgraph.cypher.graph;
 public record Condition(String property, Relation relation, Object value) {
   /**
    * {@code IN} takes a list of scalars, {@code EXISTS} a boolean, {@code EQ} and {@code NE} a
-   * scalar, and the others a number or a string.
+   * scalar, {@code STARTS_WITH} a string, and the others a number or a string.
    */
   public enum Relation {
     EQ,
@@ -16,6 +16,7 @@ public record Condition(String property, Relation relation, Object value) {
     LTE,
     GT,
     GTE,
+    STARTS_WITH,
     IN,
     EXISTS
   }

@@ -58,6 +58,12 @@ public interface Graph {
    */
   Page<Vertex> scanVertices(@Nullable String label, List<Condition> conditions, Budget budget);
 
+  /** Returns the declared property indexes, sorted by name. */
+  List<NamedIndex> listIndexes(Budget budget);
+
+  /** Applies {@code commands} in order and atomically, and waits until the indexes are built. */
+  void changeIndexes(List<IndexCommand> commands, Budget budget);
+
   /** Returns whether any write request is atomic, whatever its deciding vertices. */
   boolean hasOneShard();
 

@@ -14,7 +14,7 @@ public record TimeWindow(long firstMs, long lastMs) {
       case GT -> boundMs == Long.MAX_VALUE ? EMPTY : restrict(Condition.Relation.GTE, boundMs + 1);
       case EQ ->
           restrict(Condition.Relation.LTE, boundMs).restrict(Condition.Relation.GTE, boundMs);
-      case NE, IN, EXISTS ->
+      case NE, IN, STARTS_WITH, EXISTS ->
           throw new IllegalArgumentException(relation + " does not define a window");
     };
   }

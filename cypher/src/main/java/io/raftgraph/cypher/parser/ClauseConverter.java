@@ -43,6 +43,7 @@ import org.neo4j.cypher.internal.parser.v5.Cypher5Parser.SubqueryClauseContext;
 import org.neo4j.cypher.internal.parser.v5.Cypher5Parser.SubqueryInTransactionsParametersContext;
 import org.neo4j.cypher.internal.parser.v5.Cypher5Parser.SubqueryScopeContext;
 import org.neo4j.cypher.internal.parser.v5.Cypher5Parser.UnwindClauseContext;
+import org.neo4j.cypher.internal.parser.v5.Cypher5Parser.WhereClauseContext;
 import org.neo4j.cypher.internal.parser.v5.Cypher5Parser.WithClauseContext;
 
 /** Converts the queries and clauses of one statement. */
@@ -102,8 +103,7 @@ final class ClauseConverter {
               convertProjection(with.returnBody()),
               expressions.convertWhere(with.whereClause()),
               position);
-      case ReturnClauseContext clause ->
-          new Clause.Return(convertProjection(clause.returnBody()), position);
+      case ReturnClauseContext clause -> convertReturn(clause);
       case SubqueryClauseContext call -> convertCall(call);
       case CreateClauseContext create ->
           new Clause.Create(patterns.convertPatterns(create.patternList()), position);
@@ -234,6 +234,14 @@ final class ClauseConverter {
         expressions.convert(context.expression1()),
         new Expression.MapLiteral(Map.of(name, value), value.position()),
         false);
+  }
+
+  @Nullable Expression convertWhere(@Nullable WhereClauseContext context) {
+    return expressions.convertWhere(context);
+  }
+
+  Clause convertReturn(ReturnClauseContext context) {
+    return new Clause.Return(convertProjection(context.returnBody()), Syntax.getPosition(context));
   }
 
   private Clause.Projection convertProjection(ReturnBodyContext context) {

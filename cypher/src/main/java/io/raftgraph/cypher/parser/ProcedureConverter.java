@@ -13,6 +13,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.neo4j.cypher.internal.parser.v5.Cypher5Parser.CallClauseContext;
 import org.neo4j.cypher.internal.parser.v5.Cypher5Parser.ProcedureResultItemContext;
+import org.neo4j.cypher.internal.parser.v5.Cypher5Parser.YieldItemContext;
 
 /** Converts a procedure call to a subquery that unwinds the procedure's rows. */
 final class ProcedureConverter {
@@ -31,13 +32,38 @@ final class ProcedureConverter {
       String name = item.variable() == null ? column : Syntax.getName(item.variable());
       items.add(createItem(procedure, column, name, position));
     }
+    if (items.isEmpty() && !isStandalone) {
+      throw new CypherException(
+          ErrorKind.INVALID_CLAUSE_COMPOSITION,
+          "A procedure call inside a query must name its columns with YIELD",
+          position);
+    }
+    return createClauses(procedure, items, where, isStandalone, position);
+  }
+
+  /** Without {@code yielded} items, all columns are yielded. The result is mutable. */
+  static List<Clause> convertShowIndexes(
+      List<YieldItemContext> yielded,
+      @Nullable Expression where,
+      boolean returnsItems,
+      Position position) {
+    List<Clause.Item> items = new ArrayList<>();
+    for (YieldItemContext item : yielded) {
+      String column = Syntax.getName(item.variable().getFirst());
+      items.add(
+          createItem(
+              Procedure.INDEXES, column, Syntax.getName(item.variable().getLast()), position));
+    }
+    return createClauses(Procedure.INDEXES, items, where, returnsItems, position);
+  }
+
+  private static List<Clause> createClauses(
+      Procedure procedure,
+      List<Clause.Item> items,
+      @Nullable Expression where,
+      boolean returnsItems,
+      Position position) {
     if (items.isEmpty()) {
-      if (!isStandalone) {
-        throw new CypherException(
-            ErrorKind.INVALID_CLAUSE_COMPOSITION,
-            "A procedure call inside a query must name its columns with YIELD",
-            position);
-      }
       procedure
           .getColumns()
           .forEach(column -> items.add(createItem(procedure, column, column, position)));
@@ -56,7 +82,7 @@ final class ProcedureConverter {
     if (where != null) {
       clauses.add(new Clause.With(createProjection(true, List.of()), where, position));
     }
-    if (isStandalone) {
+    if (returnsItems) {
       List<Clause.Item> columns =
           items.stream()
               .map(Clause.Item::name)

@@ -62,6 +62,10 @@ public final class StatementParser {
       throw Syntax.createUnsupported("USING PERIODIC COMMIT", statement);
     }
     if (statement.command() != null) {
+      Statement command = CommandConverter.convertCommand(statement.command(), explain);
+      if (command != null) {
+        return command;
+      }
       String keywords =
           tokens.getTokens().stream()
               .filter(
@@ -73,7 +77,8 @@ public final class StatementParser {
               .collect(Collectors.joining(" "));
       throw Syntax.createUnsupported("The command " + CypherException.quote(keywords), statement);
     }
-    return new Statement(new ClauseConverter().convertQuery(statement.regularQuery()), explain);
+    return new Statement(
+        new ClauseConverter().convertQuery(statement.regularQuery()), explain, null);
   }
 
   /** Tries the fast prediction mode first; only the full one can prove a syntax error. */

@@ -7,6 +7,7 @@ import io.raftgraph.cypher.ast.Operator;
 import io.raftgraph.cypher.ast.PathPattern;
 import io.raftgraph.cypher.graph.Condition;
 import io.raftgraph.cypher.graph.DataMapping;
+import io.raftgraph.cypher.graph.IndexedProperty;
 import io.raftgraph.cypher.semantic.BoundClause;
 import io.raftgraph.cypher.semantic.Term;
 import io.raftgraph.cypher.value.Direction;
@@ -22,8 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Orders the elements of one {@code MATCH}. It follows edges from bound vertices while it can, and
- * otherwise anchors a vertex: by label and key, by element id, or last by a scan. Each predicate is
- * checked as soon as its slots are bound.
+ * otherwise anchors a vertex: by label and key, by element id, by an indexed property, or last by a
+ * scan. Each predicate is checked as soon as its slots are bound.
  */
 final class MatchPlanner {
   /**
@@ -135,11 +136,12 @@ final class MatchPlanner {
           return;
         }
       }
+      if (planPropertyLookUp(unboundVertices)) {
+        return;
+      }
     }
     int slot = Collections.max(unboundVertices, Comparator.comparingInt(this::rankScan));
-    Term.LabelTest test = context.allowsPushdown() ? predicates.findLabelTest(slot) : null;
-    String label =
-        test != null && test.labels().size() == 1 ? test.labels().iterator().next() : null;
+    String label = context.allowsPushdown() ? findSingleLabel(slot) : null;
     pipeline.add(
         new Step.Scan(
             slot,
@@ -147,6 +149,47 @@ final class MatchPlanner {
             context.allowsPushdown() ? predicates.findPushable(slot, false) : List.of()));
     context.addNotification(Notification.UNANCHORED_SCAN);
     boundSlots.set(slot);
+  }
+
+  private @Nullable String findSingleLabel(int slot) {
+    Term.LabelTest test = predicates.findLabelTest(slot);
+    return test != null && test.labels().size() == 1 ? test.labels().iterator().next() : null;
+  }
+
+  private boolean planPropertyLookUp(List<Integer> unboundVertices) {
+    PropertyPredicate anchor =
+        unboundVertices.stream()
+            .flatMap(slot -> predicates.findPushable(slot, false).stream())
+            .filter(predicate -> rankLookUp(predicate) > 0 && isIndexed(predicate))
+            .max(Comparator.comparingInt(MatchPlanner::rankLookUp))
+            .orElse(null);
+    if (anchor == null) {
+      return false;
+    }
+    int slot = anchor.slot();
+    List<PropertyPredicate> conditions = new ArrayList<>(predicates.findPushable(slot, false));
+    conditions.remove(anchor);
+    conditions.addFirst(anchor);
+    pipeline.prepare(List.of(anchor.value()));
+    pipeline.add(new Step.LookUpProperty(slot, requireNonNull(findSingleLabel(slot)), conditions));
+    boundSlots.set(slot);
+    return true;
+  }
+
+  private boolean isIndexed(PropertyPredicate predicate) {
+    String label = findSingleLabel(predicate.slot());
+    return label != null && context.hasIndex(new IndexedProperty(label, predicate.property()));
+  }
+
+  /** Prefers the relations that usually have few matches. 0 means that it is no anchor. */
+  private static int rankLookUp(PropertyPredicate predicate) {
+    return switch (predicate.relation()) {
+      case EQ -> 4;
+      case IN -> 3;
+      case STARTS_WITH -> 2;
+      case LT, LTE, GT, GTE -> 1;
+      case NE, EXISTS -> 0;
+    };
   }
 
   private int rankScan(int slot) {

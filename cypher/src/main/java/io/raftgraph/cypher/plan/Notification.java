@@ -3,9 +3,9 @@ package io.raftgraph.cypher.plan;
 /** A remark about a statement that succeeded. */
 public enum Notification {
   UNANCHORED_SCAN(
-      "A pattern has no node with a label and a key, so the statement scans all nodes."),
+      "A pattern has no node with a label and a key or an indexed property, so the statement scans all nodes."),
   KEYLESS_MERGE(
-      "MERGE of a node without a key scans all nodes, and concurrent transactions can create duplicates."),
+      "MERGE of a node without a key scans all nodes unless it has an indexed property, and concurrent transactions can create duplicates."),
   HIDDEN_PROPERTY(
       "A stored property named key or timestamp_ms is hidden by the element's key or timestamp.");
 

@@ -1,6 +1,7 @@
 package io.raftgraph.cypher.plan;
 
 import io.raftgraph.cypher.ast.Operator;
+import io.raftgraph.cypher.graph.IndexedProperty;
 import io.raftgraph.cypher.graph.PropertySelection;
 import io.raftgraph.cypher.semantic.BoundClause;
 import io.raftgraph.cypher.semantic.Term;
@@ -14,6 +15,8 @@ final class PipelineBuilder {
   /** What all pipelines of a statement share. */
   interface StatementContext {
     StaticType getSlotType(int slot);
+
+    boolean hasIndex(IndexedProperty target);
 
     PropertySelection selectProperties(int edgeSlot);
 
@@ -70,6 +73,7 @@ final class PipelineBuilder {
     switch (step) {
       case Step.Sort _, Step.Aggregate _ -> fetchedSlots.clear();
       case Step.Scan scan -> fetchedSlots.set(scan.slot());
+      case Step.LookUpProperty lookUp -> fetchedSlots.set(lookUp.slot());
       case Step.LookUpKeys lookUp -> fetchedSlots.set(lookUp.slot(), lookUp.verify());
       default -> {}
     }

@@ -59,6 +59,9 @@ public final class PlanPrinter {
       case Step.Scan scan ->
           describeVertex(scan.slot(), scan.label() == null ? Set.of() : Set.of(scan.label()))
               + describePushed(scan.conditions().stream().map(this::describePredicate));
+      case Step.LookUpProperty lookUp ->
+          describeVertex(lookUp.slot(), Set.of(lookUp.label()))
+              + describePushed(lookUp.conditions().stream().map(this::describePredicate));
       case Step.LookUpKeys lookUp ->
           describeVertex(lookUp.slot(), lookUp.labels())
               + (lookUp.verify() ? "" : " without a read");

@@ -6,6 +6,7 @@ import io.raftgraph.cypher.error.CypherException;
 import io.raftgraph.cypher.error.ErrorKind;
 import io.raftgraph.cypher.error.Position;
 import io.raftgraph.cypher.graph.DataMapping;
+import io.raftgraph.cypher.graph.IndexedProperty;
 import io.raftgraph.cypher.graph.PropertySelection;
 import io.raftgraph.cypher.semantic.BoundClause;
 import io.raftgraph.cypher.semantic.BoundQuery;
@@ -26,7 +27,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Plans one statement, clause by clause. It uses no statistics, so a plan depends only on the text.
+ * Plans one statement, clause by clause. It uses no statistics, so a plan depends only on the text
+ * and on the declared indexes.
  */
 public final class Planner implements PipelineBuilder.StatementContext {
   /** Steps call each other recursively, so their number bounds the stack. */
@@ -38,20 +40,31 @@ public final class Planner implements PipelineBuilder.StatementContext {
 
   private final BoundStatement statement;
   private final boolean pushdown;
+  private final Set<IndexedProperty> indexes;
   private final Map<Integer, List<Step>> inlineSubqueries = new HashMap<>();
   private final Set<Notification> notifications = new TreeSet<>();
   private int stepCount;
 
-  private Planner(BoundStatement statement, boolean pushdown) {
+  private Planner(BoundStatement statement, boolean pushdown, Set<IndexedProperty> indexes) {
+    this.indexes = indexes;
     this.statement = statement;
     this.pushdown = pushdown;
   }
 
   /** Without {@code pushdown}, the plan only scans, expands and filters; tests compare the two. */
-  public static Plan createPlan(BoundStatement statement, boolean pushdown) {
-    Planner planner = new Planner(statement, pushdown);
-    List<Step> steps = planner.planQuery(statement.query(), new BitSet(), List.of());
+  public static Plan createPlan(
+      BoundStatement statement, boolean pushdown, Set<IndexedProperty> indexes) {
+    Planner planner = new Planner(statement, pushdown, indexes);
+    List<Step> steps =
+        statement.command() != null
+            ? List.of()
+            : planner.planQuery(statement.query(), new BitSet(), List.of());
     return new Plan(statement, steps, planner.inlineSubqueries, planner.notifications);
+  }
+
+  @Override
+  public boolean hasIndex(IndexedProperty target) {
+    return indexes.contains(target);
   }
 
   /** Each branch continues with {@code suffix}. */
@@ -112,7 +125,8 @@ public final class Planner implements PipelineBuilder.StatementContext {
                 .toList(),
             pipeline);
         List<Step> match = planNestedMatch(merge.match(), null, pipeline);
-        if (match.stream().anyMatch(Step.Scan.class::isInstance)) {
+        if (match.stream()
+            .anyMatch(step -> step instanceof Step.Scan || step instanceof Step.LookUpProperty)) {
           addNotification(Notification.KEYLESS_MERGE);
         }
         pipeline.add(new Step.Merge(match, merge));

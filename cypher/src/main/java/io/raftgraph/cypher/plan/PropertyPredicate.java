@@ -32,9 +32,7 @@ public record PropertyPredicate(
               predicate);
     }
     Condition.Relation relation = toRelation(operation.operator());
-    for (int side = 0;
-        relation != null && side < (relation == Condition.Relation.IN ? 1 : 2);
-        side++) {
+    for (int side = 0; relation != null && side < (isMirrorable(relation) ? 2 : 1); side++) {
       String name = getPropertyName(operands.get(side), slot);
       Term value = operands.get(1 - side);
       if (name != null && Terms.isComputable(value, boundSlots)) {
@@ -60,8 +58,13 @@ public record PropertyPredicate(
       case GREATER -> Condition.Relation.GT;
       case GREATER_OR_EQUAL -> Condition.Relation.GTE;
       case IN -> Condition.Relation.IN;
+      case STARTS_WITH -> Condition.Relation.STARTS_WITH;
       default -> null;
     };
+  }
+
+  private static boolean isMirrorable(Condition.Relation relation) {
+    return relation != Condition.Relation.IN && relation != Condition.Relation.STARTS_WITH;
   }
 
   /** Returns the relation that holds with the operands exchanged. */
@@ -79,7 +82,7 @@ public record PropertyPredicate(
   boolean isPushable(boolean onEdge) {
     if (onEdge && property.equals(DataMapping.TIMESTAMP)) {
       return relation != Condition.Relation.NE
-          && relation != Condition.Relation.IN
+          && isMirrorable(relation)
           && relation != Condition.Relation.EXISTS;
     }
     return !property.equals(DataMapping.KEY) && !property.isEmpty();

@@ -28,6 +28,10 @@ public sealed interface Step {
    */
   record LookUpKeys(int slot, Set<String> labels, Term keys, boolean verify) implements Step {}
 
+  /** Like {@link Scan}. The first of {@code conditions} is on an indexed property. */
+  record LookUpProperty(int slot, String label, List<PropertyPredicate> conditions)
+      implements Step {}
+
   record LookUpElementIds(int slot, ValueType type, Term elementIds) implements Step {}
 
   /** Binds the edge between two bound vertices, without reading the source's other edges. */

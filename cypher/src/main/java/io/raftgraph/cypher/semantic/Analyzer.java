@@ -38,10 +38,14 @@ public final class Analyzer {
 
   public static BoundStatement analyze(Statement statement) {
     Analyzer analyzer = new Analyzer();
+    if (statement.command() != null) {
+      return analyzer.symbols.toStatement(
+          new BoundQuery(List.of(List.of()), false, List.of(), true), statement);
+    }
     return analyzer.symbols.toStatement(
         analyzer.bindQuery(
             statement.query(), _ -> new Scope(analyzer.symbols, Map.of()), Usage.STATEMENT),
-        statement.explain());
+        statement);
   }
 
   /** {@code initialScope} gives the scope of a branch from its first clause. */

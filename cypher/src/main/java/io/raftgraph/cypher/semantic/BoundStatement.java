@@ -1,10 +1,12 @@
 package io.raftgraph.cypher.semantic;
 
+import io.raftgraph.cypher.graph.IndexCommand;
 import io.raftgraph.cypher.graph.SchemaName;
 import io.raftgraph.cypher.value.StaticType;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A checked statement. A row has {@code slotTypes.size()} slots. Only the edges in {@code
@@ -19,4 +21,5 @@ public record BoundStatement(
     Map<Integer, Set<String>> propertyNamesBySlot,
     Set<String> parameterNames,
     Set<SchemaName> schemaNames,
-    boolean explain) {}
+    boolean explain,
+    @Nullable IndexCommand command) {}

@@ -1,5 +1,6 @@
 package io.raftgraph.cypher.semantic;
 
+import io.raftgraph.cypher.ast.Statement;
 import io.raftgraph.cypher.error.CypherException;
 import io.raftgraph.cypher.error.ErrorKind;
 import io.raftgraph.cypher.error.Position;
@@ -122,7 +123,7 @@ final class Symbols {
             .toList();
   }
 
-  BoundStatement toStatement(BoundQuery query, boolean explain) {
+  BoundStatement toStatement(BoundQuery query, Statement source) {
     return new BoundStatement(
         query,
         List.copyOf(slotTypes),
@@ -131,6 +132,7 @@ final class Symbols {
         Map.copyOf(propertyNamesBySlot),
         Collections.unmodifiableSet(parameterNames),
         Collections.unmodifiableSet(schemaNames),
-        explain);
+        source.explain(),
+        source.command());
   }
 }

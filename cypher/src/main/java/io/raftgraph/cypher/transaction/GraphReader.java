@@ -9,6 +9,7 @@ import io.raftgraph.cypher.graph.Condition;
 import io.raftgraph.cypher.graph.DataMapping;
 import io.raftgraph.cypher.graph.Expansion;
 import io.raftgraph.cypher.graph.Graph;
+import io.raftgraph.cypher.graph.NamedIndex;
 import io.raftgraph.cypher.graph.Page;
 import io.raftgraph.cypher.graph.PropertySelection;
 import io.raftgraph.cypher.graph.SchemaName;
@@ -90,6 +91,10 @@ public final class GraphReader {
   /** See {@link Graph#checkNames}. */
   public void checkNames(Set<SchemaName> names) {
     graph.checkNames(names, budget);
+  }
+
+  public List<NamedIndex> listIndexes() {
+    return graph.listIndexes(budget);
   }
 
   /** Returns the labels that a strict schema declares, or else scans for those in use. Sorted. */

@@ -4,9 +4,11 @@ import io.raftgraph.cypher.budget.Budget;
 import io.raftgraph.cypher.error.CypherException;
 import io.raftgraph.cypher.error.ErrorKind;
 import io.raftgraph.cypher.graph.Graph;
+import io.raftgraph.cypher.graph.IndexCommand;
 import io.raftgraph.cypher.graph.Mutation;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.random.RandomGenerator;
@@ -16,6 +18,8 @@ import java.util.random.RandomGenerator;
  * committed. To roll back, drop the transaction; a failed statement makes it unusable.
  */
 public final class Transaction {
+  private static final int MAX_INDEX_COMMAND_COUNT = 100;
+
   private final Graph graph;
   private final InstantSource clock;
   private final RandomGenerator random;
@@ -23,6 +27,7 @@ public final class Transaction {
   private final Instant startTime;
   private final WriteBuffer buffer = new WriteBuffer();
   private final CommittedBatches batches;
+  private final List<IndexCommand> indexCommands = new ArrayList<>();
   private boolean open = true;
 
   /** {@code random} generates keys, so its sequences must differ between transactions and nodes. */
@@ -51,6 +56,19 @@ public final class Transaction {
 
   public RandomGenerator getRandom() {
     return random;
+  }
+
+  /** Makes the commit apply {@code command}. */
+  public void addIndexCommand(IndexCommand command) {
+    if (command instanceof IndexCommand.AcceptKey) {
+      return;
+    }
+    if (indexCommands.size() == MAX_INDEX_COMMAND_COUNT) {
+      throw new CypherException(
+          ErrorKind.LIMIT_EXCEEDED,
+          "A transaction has at most " + MAX_INDEX_COMMAND_COUNT + " index commands");
+    }
+    indexCommands.add(command);
   }
 
   /** Runs one statement. Unless {@code statement} returns normally, the transaction is closed. */
@@ -87,6 +105,13 @@ public final class Transaction {
    */
   public void commit(Budget budget) {
     close();
+    if (!indexCommands.isEmpty()) {
+      if (!buffer.isEmpty()) {
+        throw CypherException.createUnsupported(
+            "A transaction that changes both indexes and data", null);
+      }
+      graph.changeIndexes(indexCommands, budget);
+    }
     try {
       sendWrites(allowPartial, budget);
     } catch (CypherException e) {

@@ -161,6 +161,8 @@ public final class CompiledSchema {
                         .putAllProperties(new TreeMap<>(vertex.getPropertiesMap()))
                         .clearIndexes()
                         .addAllIndexes(new TreeSet<>(vertex.getIndexesList()))
+                        .clearIndexNames()
+                        .putAllIndexNames(new TreeMap<>(vertex.getIndexNamesMap()))
                         .build()));
     new TreeMap<>(schema.getEdgesMap())
         .forEach(

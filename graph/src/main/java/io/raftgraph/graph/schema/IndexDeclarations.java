@@ -23,11 +23,29 @@ final class IndexDeclarations {
         .getVerticesMap()
         .forEach(
             (label, vertex) -> {
+              checkIndexNames(label, vertex);
               if (vertex.getIndexesCount() > 0) {
                 namesByLabel.put(Slice.of(label), compileNames(label, vertex, schema.getStrict()));
               }
             });
     return Map.copyOf(namesByLabel);
+  }
+
+  private static void checkIndexNames(String label, VertexSchema vertex) {
+    String subject = "index_names of " + ElementKind.VERTEX.describeLabel(label);
+    vertex
+        .getIndexNamesMap()
+        .forEach(
+            (property, name) -> {
+              FieldChecks.checkRequiredText(
+                  "a name in " + subject, Slice.of(name), Limits.MAX_PROPERTY_NAME_BYTES);
+              if (!vertex.getIndexesList().contains(property)) {
+                throw FieldChecks.createInvalidError(
+                    subject,
+                    "has %s, which indexes does not list"
+                        .formatted(ElementKind.quoteName(property)));
+              }
+            });
   }
 
   private static List<Slice> compileNames(String label, VertexSchema vertex, boolean isStrict) {

@@ -8,6 +8,7 @@ import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.graph.schema.CompiledSchema;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.AccessRole;
+import io.raftgraph.protocol.v1.ApplySchemaRequest;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.WriteRequest;
@@ -63,6 +64,15 @@ record LoopApi(
     return refusal == null
         ? submitBatch(requests, Long.MAX_VALUE).join()
         : Collections.nCopies(requests.size(), new Reply(new byte[0], refusal));
+  }
+
+  @Override
+  public Reply applySchema(ApplySchemaRequest request) {
+    ErrorDetail refusal = principal.findRefusal(AccessRole.ROLE_ADMIN);
+    run.get().releaseTurn();
+    return refusal == null
+        ? submitBatch(List.of(request), Long.MAX_VALUE).join().getFirst()
+        : new Reply(new byte[0], refusal);
   }
 
   private CompletableFuture<List<Reply>> submitBatch(

@@ -8,13 +8,16 @@ import io.raftgraph.cypher.budget.Limits;
 import io.raftgraph.cypher.error.CypherException;
 import io.raftgraph.cypher.error.ErrorKind;
 import io.raftgraph.cypher.execution.CompiledStatement;
+import io.raftgraph.cypher.graph.IndexedProperty;
 import io.raftgraph.cypher.session.CypherService;
 import io.raftgraph.cypher.session.CypherSession;
 import io.raftgraph.engine.Engine;
 import io.raftgraph.engine.runtime.Settings;
+import io.raftgraph.graph.schema.CompiledSchema;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.server.config.CypherSettings;
 import io.raftgraph.server.config.ServerSettings;
+import io.raftgraph.server.cypher.store.IndexCatalog;
 import io.raftgraph.server.cypher.store.NativeErrors;
 import io.raftgraph.server.loop.ServerLoop;
 import io.raftgraph.server.loop.ThreadScheduling;
@@ -24,6 +27,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -47,6 +51,10 @@ public final class NodeCypherService implements CypherService {
   private final int loopCount;
   private final Limits defaultLimits;
   private final Duration maxTimeout;
+
+  private record SchemaIndexes(CompiledSchema schema, Set<IndexedProperty> indexes) {}
+
+  private volatile SchemaIndexes schemaIndexes = new SchemaIndexes(CompiledSchema.EMPTY, Set.of());
   private final StatementCompiler compiler = new StatementCompiler();
   private final Executor compileExecutor =
       Executors.newSingleThreadExecutor(
@@ -172,14 +180,26 @@ public final class NodeCypherService implements CypherService {
   }
 
   CompiledStatement compileStatement(String text, StatementRun run) {
-    CompiledStatement cached = compiler.findCached(text);
+    Set<IndexedProperty> indexes = getIndexedProperties();
+    CompiledStatement cached = compiler.findCached(text, indexes);
     if (cached != null) {
       return cached;
     }
     return text.length() <= MAX_INLINE_COMPILE_LENGTH
-        ? compiler.compile(text)
+        ? compiler.compile(text, indexes)
         : run.awaitResult(
-            CompletableFuture.supplyAsync(() -> compiler.compile(text), compileExecutor));
+            CompletableFuture.supplyAsync(() -> compiler.compile(text, indexes), compileExecutor));
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private Set<IndexedProperty> getIndexedProperties() {
+    CompiledSchema schema = requireEngine().getSchema();
+    SchemaIndexes known = schemaIndexes;
+    if (known.schema() != schema) {
+      known = new SchemaIndexes(schema, IndexCatalog.findIndexedProperties(schema.getMessage()));
+      schemaIndexes = known;
+    }
+    return known.indexes();
   }
 
   void countRunning(int change) {

@@ -136,7 +136,7 @@ final class NodeSession implements CypherSession {
       boolean isAutoCommit) {
     CompiledStatement statement = service.compileStatement(text, run);
     if (statement.isWriting() && !statement.isExplain()) {
-      requireRole(AccessRole.ROLE_WRITE);
+      requireRole(statement.changesIndexes() ? AccessRole.ROLE_ADMIN : AccessRole.ROLE_WRITE);
       if (current.options().readOnly()) {
         throw new CypherException(
             ErrorKind.READ_ONLY, "A transaction in the read access mode cannot write");

@@ -88,6 +88,23 @@ class CypherIT {
   }
 
   @Test
+  void createdIndexReplacesTheScanOfACachedStatement() {
+    String lookUp = "MATCH (p:person {email: 'ann@example.com'}) RETURN p.key";
+    runCypher("CREATE (:person {key: 'ann', email: 'ann@example.com'})").requireSuccess();
+    assertThat(post(lookUp, Map.of()).parseJson().get("notifications")).hasSize(1);
+
+    assertThat(post("CREATE INDEX FOR (p:person) ON (p.email)", Map.of()).statusCode())
+        .isEqualTo(200);
+
+    JsonNode result = post(lookUp, Map.of()).parseJson();
+    assertThat(result.get("rows")).hasToString("[[\"ann\"]]");
+    assertThat(result.get("notifications")).isEmpty();
+    assertThat(runCypher("SHOW INDEXES; DROP INDEX person_email").requireSuccess().output())
+        .contains("person_email");
+    assertThat(post(lookUp, Map.of()).parseJson().get("notifications")).hasSize(1);
+  }
+
+  @Test
   void examplesOfTheManualFindTheRing() throws IOException {
     List<String> outputs =
         Pattern.compile("(?s)```cypher\n(.*?)```")

@@ -10,6 +10,7 @@ import io.raftgraph.cypher.parser.StatementParser;
 import io.raftgraph.testing.cypher.fake.TestDatabase;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.FutureTask;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -29,9 +30,9 @@ class StatementCompilerTest {
 
   @Test
   void cachesStatementsByText() {
-    assertThat(compiler.compile("RETURN $a"))
-        .isSameAs(compiler.compile(String.join(" ", "RETURN", "$a")))
-        .isNotSameAs(compiler.compile("RETURN $b"));
+    assertThat(compiler.compile("RETURN $a", Set.of()))
+        .isSameAs(compiler.compile(String.join(" ", "RETURN", "$a"), Set.of()))
+        .isNotSameAs(compiler.compile("RETURN $b", Set.of()));
   }
 
   @Test
@@ -48,7 +49,10 @@ class StatementCompilerTest {
                   Map.of("count", count, "limit", limit, "regex", count + "|" + (count - 1));
               assertThat(
                       new TestDatabase()
-                          .run(compiler.compile(text), parameters, TestDatabase.createBudget())
+                          .run(
+                              compiler.compile(text, Set.of()),
+                              parameters,
+                              TestDatabase.createBudget())
                           .rows())
                   .containsExactly(List.of(50 * (limit * count - limit + 1)));
             });
@@ -57,12 +61,12 @@ class StatementCompilerTest {
   @Test
   void errorGivesLineColumnAndStatusCode() {
     CypherException error =
-        TestDatabase.catchError(() -> compiler.compile("MATCH (a)\n  RETURN a, b"));
+        TestDatabase.catchError(() -> compiler.compile("MATCH (a)\n  RETURN a, b", Set.of()));
 
     assertThat(error)
         .hasMessage("The variable 'b' is not defined (line 2, column 13 (offset: 22))");
     assertThat(error.getKind().getStatusCode()).isEqualTo("Neo.ClientError.Statement.SyntaxError");
-    assertThatThrownBy(() -> compiler.compile("MATCH (a)\nRETURN a )"))
+    assertThatThrownBy(() -> compiler.compile("MATCH (a)\nRETURN a )", Set.of()))
         .hasMessage("Invalid input ')' (line 2, column 10 (offset: 19))");
   }
 
@@ -107,7 +111,14 @@ class StatementCompilerTest {
       RETURN trim(BOTH 'x' FROM 'a') => trim() with FROM
       RETURN 'a' || 'b' => operator ||
       RETURN CASE 1 WHEN > 0 THEN 1 END => WHEN with a comparison
-      CREATE INDEX FOR (a:x) ON (a.y) => 'CREATE INDEX'
+      CREATE INDEX FOR (a:x) ON (a.y, a.z) => several properties
+      CREATE INDEX FOR ()-[e:x]-() ON (e.y) => index on relationships
+      CREATE TEXT INDEX FOR (a:x) ON (a.y) => An index other than
+      CREATE FULLTEXT INDEX f FOR (a:x) ON EACH [a.y] => An index other than
+      CREATE INDEX $name FOR (a:x) ON (a.y) => parameter as the name
+      CREATE CONSTRAINT FOR (a:x) REQUIRE a.y IS UNIQUE => constraint other than
+      CREATE CONSTRAINT FOR ()-[e:x]-() REQUIRE e.key IS UNIQUE => constraint other than
+      SHOW INDEXES YIELD name LIMIT 1 => before the RETURN
       SHOW DATABASES => 'SHOW DATABASES'
       PROFILE RETURN 1 => PROFILE
       CYPHER 25 RETURN 1 => CYPHER
@@ -115,7 +126,7 @@ class StatementCompilerTest {
       RETURN 1; RETURN 2 => More than one statement
       """)
   void refusesUnsupportedFeaturesByName(String statement, String feature) {
-    CypherException error = TestDatabase.catchError(() -> compiler.compile(statement));
+    CypherException error = TestDatabase.catchError(() -> compiler.compile(statement, Set.of()));
 
     assertThat(error).hasMessageContaining(feature);
     assertThat(error.getKind()).isEqualTo(ErrorKind.UNSUPPORTED);
@@ -154,7 +165,7 @@ class StatementCompilerTest {
       CREATE (:`raftgraph:unlabeled`) => SEMANTIC_ERROR
       """)
   void refusesInvalidStatements(String statement, ErrorKind kind) {
-    assertThat(TestDatabase.catchError(() -> compiler.compile(statement)).getKind())
+    assertThat(TestDatabase.catchError(() -> compiler.compile(statement, Set.of())).getKind())
         .isEqualTo(kind);
   }
 
@@ -214,7 +225,8 @@ class StatementCompilerTest {
         "RETURN false" + " OR false".repeat(10_000) + " OR 1 IN [" + "0, ".repeat(10_000) + "1]";
 
     assertThat(new TestDatabase().queryText(statement)).isEqualTo("[[true]]");
-    assertThatThrownBy(() -> compiler.compile(statement + " ".repeat(StatementParser.MAX_LENGTH)))
+    assertThatThrownBy(
+            () -> compiler.compile(statement + " ".repeat(StatementParser.MAX_LENGTH), Set.of()))
         .hasMessageContaining("pass data as parameters");
   }
 
@@ -223,7 +235,7 @@ class StatementCompilerTest {
     assertThatThrownBy(
             () ->
                 compiler.compile(
-                    "MATCH " + "(:x {a: 1, b: 1, c: 1}), ".repeat(4000) + "() RETURN 1"))
+                    "MATCH " + "(:x {a: 1, b: 1, c: 1}), ".repeat(4000) + "() RETURN 1", Set.of()))
         .hasMessageContaining("at most 100 node patterns");
   }
 
@@ -233,7 +245,9 @@ class StatementCompilerTest {
         IntStream.range(0, 2000).mapToObj(i -> "1 AS v" + i).collect(Collectors.joining(", "));
 
     assertThatThrownBy(
-            () -> compiler.compile("WITH " + variables + " WITH *".repeat(10_000) + " RETURN 1"))
+            () ->
+                compiler.compile(
+                    "WITH " + variables + " WITH *".repeat(10_000) + " RETURN 1", Set.of()))
         .hasMessageContaining("too many variables");
   }
 

@@ -293,6 +293,15 @@ class SecurityIT {
       assertThat(result.errorOutput()).contains(expected.getValue());
       assertThat(result.exitCode()).isEqualTo(expected.getValue().isEmpty() ? 0 : 1);
       assertThat(result.output().contains("1 row")).isEqualTo(name.contains("read"));
+      CommandResult command =
+          cluster.runCommand(
+              "cypher",
+              "CREATE INDEX FOR (a:analyst) ON (a.name)",
+              "--ca-certificate=" + secrets + "/ca.pem",
+              "--token-file=" + tokenFile,
+              "--timeout=60s");
+      assertThat(command.errorOutput())
+          .contains(name.contains("read") ? "lacks ROLE_ADMIN" : "lacks ROLE_READ");
     }
     assertThat(
             HttpResult.send(

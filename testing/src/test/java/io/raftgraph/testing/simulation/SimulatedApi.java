@@ -7,6 +7,7 @@ import io.raftgraph.cypher.budget.Budget;
 import io.raftgraph.engine.Engine;
 import io.raftgraph.graph.schema.CompiledSchema;
 import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.v1.ApplySchemaRequest;
 import io.raftgraph.protocol.v1.WriteRequest;
 import io.raftgraph.server.cypher.store.NativeApi;
 import java.time.Duration;
@@ -60,6 +61,11 @@ public final class SimulatedApi implements NativeApi {
   @Override
   public List<Reply> writeAll(List<WriteRequest> requests) {
     return callAll(requests);
+  }
+
+  @Override
+  public Reply applySchema(ApplySchemaRequest request) {
+    return callAll(List.of(request)).getFirst();
   }
 
   private List<Reply> callAll(List<? extends MessageLite> requests) {

@@ -116,7 +116,7 @@ class SchemaIT {
   void httpUsesTheFormOfTheFileAndStrictModeCoversQueries() {
     String schema =
         """
-        {"strict":true,"vertices":{"account":{"properties":{},"indexes":[]}},"edges":{"paid":{"properties":{"amount":"integer"},"window_aggregates":[]}}}""";
+        {"strict":true,"vertices":{"account":{"properties":{},"indexes":[],"index_names":{}}},"edges":{"paid":{"properties":{"amount":"integer"},"window_aggregates":[]}}}""";
     assertThat(cluster.sendPost(1, "/v1/apply_schema", "{\"schema\":" + schema + "}").statusCode())
         .isEqualTo(200);
 

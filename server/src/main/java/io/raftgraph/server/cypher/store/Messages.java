@@ -130,6 +130,7 @@ final class Messages {
       case LTE -> filter.setLte(value);
       case GT -> filter.setGt(value);
       case GTE -> filter.setGte(value);
+      case STARTS_WITH -> filter.setStartsWith(value);
       case IN -> filter.setIn(value.getListValue());
       case EXISTS -> filter.setExists(value.getBooleanValue());
     }

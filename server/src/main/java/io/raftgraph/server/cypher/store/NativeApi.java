@@ -4,6 +4,7 @@ import com.google.protobuf.MessageLite;
 import io.raftgraph.cypher.budget.Budget;
 import io.raftgraph.graph.schema.CompiledSchema;
 import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.v1.ApplySchemaRequest;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.WriteRequest;
 import java.util.List;
@@ -24,6 +25,11 @@ public interface NativeApi {
 
   /** Runs {@code requests} concurrently, and waits for all replies even after a cancellation. */
   List<Reply> writeAll(List<WriteRequest> requests);
+
+  /**
+   * Waits for the reply even after a cancellation, so {@code request} must have a short wait_ms.
+   */
+  Reply applySchema(ApplySchemaRequest request);
 
   /** Waits before a retry. */
   void sleep(long durationNs);

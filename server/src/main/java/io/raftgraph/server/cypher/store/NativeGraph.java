@@ -4,7 +4,9 @@ import io.raftgraph.cypher.budget.Budget;
 import io.raftgraph.cypher.graph.Condition;
 import io.raftgraph.cypher.graph.Expansion;
 import io.raftgraph.cypher.graph.Graph;
+import io.raftgraph.cypher.graph.IndexCommand;
 import io.raftgraph.cypher.graph.Mutation;
+import io.raftgraph.cypher.graph.NamedIndex;
 import io.raftgraph.cypher.graph.Page;
 import io.raftgraph.cypher.graph.PropertySelection;
 import io.raftgraph.cypher.graph.SchemaName;
@@ -175,6 +177,16 @@ public final class NativeGraph implements Graph {
         vertices,
         (long) Messages.HEAP_BYTES_PER_ENCODED_BYTE * response.length,
         page.hasNextPageToken() ? () -> readScanPage(request, budget) : null);
+  }
+
+  @Override
+  public List<NamedIndex> listIndexes(Budget budget) {
+    return new IndexCatalog(api, client).listIndexes(budget);
+  }
+
+  @Override
+  public void changeIndexes(List<IndexCommand> commands, Budget budget) {
+    new IndexCatalog(api, client).applyCommands(commands, budget);
   }
 
   @Override

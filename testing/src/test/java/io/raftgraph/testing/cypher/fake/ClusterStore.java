@@ -3,6 +3,7 @@ package io.raftgraph.testing.cypher.fake;
 import io.raftgraph.client.Elements;
 import io.raftgraph.client.Mutations;
 import io.raftgraph.cypher.graph.Graph;
+import io.raftgraph.cypher.graph.IndexedProperty;
 import io.raftgraph.cypher.graph.Vertex;
 import io.raftgraph.cypher.session.TransactionOptions;
 import io.raftgraph.cypher.value.Edge;
@@ -12,11 +13,13 @@ import io.raftgraph.protocol.v1.ScanVerticesRequest;
 import io.raftgraph.protocol.v1.ScanVerticesResponse;
 import io.raftgraph.protocol.v1.Step;
 import io.raftgraph.protocol.v1.TraverseRequest;
+import io.raftgraph.server.cypher.store.IndexCatalog;
 import io.raftgraph.server.cypher.store.NativeGraph;
 import io.raftgraph.testing.simulation.BlockingCluster;
 import io.raftgraph.testing.simulation.SimulatedApi;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 
 /** The engines of a simulated cluster. It inspects them with native requests of its own. */
@@ -83,6 +86,11 @@ public final class ClusterStore implements TestStore, AutoCloseable {
                         Elements.toMap(edge.getPropertiesList()),
                         edge.getVersion()))
             .toList();
+  }
+
+  @Override
+  public Set<IndexedProperty> getIndexedProperties() {
+    return IndexCatalog.findIndexedProperties(api.getCachedSchema().getMessage());
   }
 
   public void deleteAll() {

@@ -8,7 +8,9 @@ import io.raftgraph.cypher.error.ErrorKind;
 import io.raftgraph.cypher.graph.Condition;
 import io.raftgraph.cypher.graph.Expansion;
 import io.raftgraph.cypher.graph.Graph;
+import io.raftgraph.cypher.graph.IndexCommand;
 import io.raftgraph.cypher.graph.Mutation;
+import io.raftgraph.cypher.graph.NamedIndex;
 import io.raftgraph.cypher.graph.Page;
 import io.raftgraph.cypher.graph.PropertySelection;
 import io.raftgraph.cypher.graph.SchemaName;
@@ -205,6 +207,16 @@ public final class InMemoryGraph implements Graph, TestStore {
   }
 
   @Override
+  public List<NamedIndex> listIndexes(Budget budget) {
+    return List.of();
+  }
+
+  @Override
+  public void changeIndexes(List<IndexCommand> commands, Budget budget) {
+    throw new UnsupportedOperationException("an in-memory graph has no indexes");
+  }
+
+  @Override
   public boolean hasOneShard() {
     return oneShard;
   }
@@ -296,6 +308,7 @@ public final class InMemoryGraph implements Graph, TestStore {
       case EQ -> isEqual(stored, value);
       case NE -> !isEqual(stored, value);
       case IN -> ((List<?>) value).stream().anyMatch(element -> isEqual(stored, element));
+      case STARTS_WITH -> stored instanceof String text && text.startsWith((String) value);
       case LT -> compare(stored, value) < 0;
       case LTE -> compare(stored, value) <= 0;
       case GT -> compare(stored, value) > 0;

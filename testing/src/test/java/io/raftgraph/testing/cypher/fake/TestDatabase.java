@@ -65,7 +65,8 @@ public final class TestDatabase {
 
   public CompiledStatement compile(String text) {
     return new CompiledStatement(
-        Planner.createPlan(Analyzer.analyze(StatementParser.parse(text)), pushdown));
+        Planner.createPlan(
+            Analyzer.analyze(StatementParser.parse(text)), pushdown, store.getIndexedProperties()));
   }
 
   public Transaction begin(boolean allowPartial) {
