@@ -178,7 +178,7 @@ verified, is that the hypervisor spins for up to 200 µs before it deschedules a
 | **0.4 ms; 2; 0.4 ms** | **4.6** | **190** |
 | 0.3 ms; 1; 0.3 ms | 5.2 | 223 |
 
-Cycles and syncs now grow from 0.4 ms at 50% utilization to 1 ms at 85%. Clusters with a packet gap keep their intervals, because none of this was measured on 30 machines.
+Cycles and syncs now grow from 0.4 ms at 50% utilization to 1 ms at 85%. Clusters with a packet gap keep their intervals, because none of this was measured on 30 machines. Six nodes that all hold replicas were not measured with the shorter intervals either.
 
 All changes together, on `box` with dedicated index nodes, all racks up, scale 0.0005 and 40,000 payments/s. Each row is ten alternating windows of one run, in which other guests took no CPU time:
 
