@@ -72,9 +72,11 @@ public final class AppliedState implements AutoCloseable {
   /**
    * Maps the latest snapshot of {@code log} and applies the segments after it. Blocks.
    *
-   * @throws CorruptFileException if one of those files is damaged
+   * @param isLazy whether the snapshot is verified only after this call has returned
+   * @throws CorruptFileException if one of those files is found damaged
    */
-  public static AppliedState load(Platform platform, ShardLog log, int shard, int shardCount) {
+  public static AppliedState load(
+      Platform platform, ShardLog log, int shard, int shardCount, boolean isLazy) {
     SnapshotId snapshotId = log.getSnapshots().getLatest();
     if (snapshotId != null) {
       SnapshotConverter.convertFile(
@@ -84,7 +86,7 @@ public final class AppliedState implements AutoCloseable {
         snapshotId == null
             ? createEmpty(shard, shardCount)
             : readSnapshot(
-                mapSnapshot(platform, log, snapshotId, true), snapshotId, shard, shardCount);
+                mapSnapshot(platform, log, snapshotId, isLazy), snapshotId, shard, shardCount);
     try {
       applied.restoreStartTime(log.getSegments());
       LogLoader.applyRemainingEntries(platform, log.getSegments(), applied);
@@ -122,8 +124,8 @@ public final class AppliedState implements AutoCloseable {
   }
 
   /**
-   * With {@code isLazy}, a background task reads the uncached parts of the file while it is already
-   * in use. Every read verifies its own bytes in any case.
+   * With {@code isLazy}, a background task verifies a file that is not wholly cached while it is
+   * already in use. Every read verifies its own bytes in any case.
    */
   @SuppressWarnings("MustBeClosedChecker") // The snapshot's last reference closes the arena.
   private static Snapshot mapSnapshot(

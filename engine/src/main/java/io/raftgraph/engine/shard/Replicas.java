@@ -360,10 +360,11 @@ public final class Replicas implements Topology.Listener {
           () -> deletion.markJoining(shard, hardState.term(), () -> load(shard)));
       return;
     }
-
+    // An only replica cannot be repaired, so it must acknowledge no write on a damaged snapshot.
+    boolean isLazy = topology.getClusterMap().getReplicaCount() > 1;
     loop.runInBackground(
         Platform.Pool.BULK,
-        () -> AppliedState.load(platform, log, shard, topology.getShardCount()),
+        () -> AppliedState.load(platform, log, shard, topology.getShardCount(), isLazy),
         applied -> {
           LOG.info(
               "Loaded shard {} from index {} to {}",

@@ -117,7 +117,7 @@ public final class Snapshot extends GraphView {
   }
 
   /**
-   * Reads and verifies the uncached chunks of this snapshot's {@code table} on {@code executor}.
+   * Verifies this snapshot with its {@code table} on {@code executor}, unless all of it is cached.
    * That needs no reference, and reports damage by {@link #getCorruption}.
    */
   public void startPreload(ChunkTable table, Executor executor) {

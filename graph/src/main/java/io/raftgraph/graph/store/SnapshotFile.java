@@ -84,24 +84,24 @@ final class SnapshotFile {
         });
   }
 
-  /** Reads and verifies the uncached chunks of {@code table} on {@code executor}. */
+  /** Reads and verifies the file on {@code executor}, unless all of it is cached. */
   void startPreload(ChunkTable table, Executor executor) {
     isPreloading = true;
     executor.execute(
         () -> {
-          pageCache.runPreload(() -> readUnlessUnmapped(() -> verifyUncachedChunks(table)));
+          pageCache.runPreload(() -> readUnlessUnmapped(() -> verifyUnlessCached(table)));
           isPreloading = false;
         });
   }
 
-  /** Page faults let the kernel read ahead into huge pages, which {@link #loadRange} does not. */
-  private void verifyUncachedChunks(ChunkTable table) {
-    table.verifyChunks(
-        path,
-        content,
-        chunk ->
-            !pageCache.containsRange(
-                content, table.getChunkOffset(chunk), table.getChunkLength(chunk)));
+  /**
+   * Page faults let the kernel read ahead into huge pages, which {@link #loadRange} does not. So a
+   * cached chunk may have been read a moment ago, and is verified too.
+   */
+  private void verifyUnlessCached(ChunkTable table) {
+    if (!pageCache.containsRange(content, 0, content.byteSize())) {
+      table.verifyContent(path, content);
+    }
   }
 
   private void readUnlessUnmapped(Runnable read) {

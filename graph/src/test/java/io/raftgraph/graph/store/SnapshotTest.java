@@ -7,8 +7,11 @@ import static io.raftgraph.graph.store.StoreFixtures.openSnapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.raftgraph.graph.memory.PageCache;
 import io.raftgraph.storage.file.ChecksummedFile;
+import io.raftgraph.storage.file.ChecksummedFileWriter;
 import io.raftgraph.storage.file.CorruptFileException;
+import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -99,6 +102,39 @@ class SnapshotTest {
       }
       flipBit(file, offset);
     }
+  }
+
+  @Test
+  void preloadFindsDamageInAChunkThatTheKernelHasReadAhead() {
+    int chunkBytes = ChecksummedFileWriter.DEFAULT_CHUNK_SIZE;
+    ChecksummedFile file =
+        StoreFixtures.createFile(
+            createContent(Map.of("section", output -> output.write(new byte[3 * chunkBytes]))));
+    flipBit(file, 2 * chunkBytes);
+    Snapshot snapshot = Snapshot.open(file, new FirstPageMissing(), Runnable::run, () -> {});
+
+    snapshot.startPreload(file.table(), Runnable::run);
+
+    assertThat(snapshot.getCorruption()).isNotNull();
+  }
+
+  /** What a scan sees when its first page fault has read the following chunks. */
+  private static final class FirstPageMissing implements PageCache {
+    @Override
+    public boolean isPartial() {
+      return false;
+    }
+
+    @Override
+    public boolean containsRange(MemorySegment file, long offset, long length) {
+      return offset > 0;
+    }
+
+    @Override
+    public void requestRange(MemorySegment file, long offset, long length) {}
+
+    @Override
+    public void loadRange(MemorySegment file, long offset, long length) {}
   }
 
   @Test

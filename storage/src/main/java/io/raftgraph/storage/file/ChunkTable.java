@@ -4,7 +4,6 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
-import java.util.function.IntPredicate;
 
 /**
  * The trailer of a checksummed immutable file: one CRC32C per chunk of content, and a hash of these
@@ -122,16 +121,8 @@ public final class ChunkTable {
    * a copy, because a fault inside the CRC32C intrinsic would crash the JVM.
    */
   public void verifyContent(String path, MemorySegment content) {
-    verifyChunks(path, content, _ -> true);
-  }
-
-  /** Like {@link #verifyContent}, for the chunk indexes that {@code filter} accepts in turn. */
-  public void verifyChunks(String path, MemorySegment content, IntPredicate filter) {
     byte[] chunk = new byte[getChunkLength(0)];
     for (int chunkIndex = 0; chunkIndex < getChunkCount(); chunkIndex++) {
-      if (!filter.test(chunkIndex)) {
-        continue;
-      }
       int length = getChunkLength(chunkIndex);
       try {
         MemorySegment.copy(
