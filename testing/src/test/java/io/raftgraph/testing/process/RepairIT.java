@@ -37,6 +37,7 @@ class RepairIT {
               + fixture.getCounter(leader, "node.slow.periods")
           == 0) {
         // The leader also takes over while the follower's replies are much slower than its own.
+        // That depends on the machine, so RepairSourceTest bounds those bytes in virtual time.
         double divertedBytes = fixture.getCounter(receiver, "repair.diverted.bytes");
         assertThat(fixture.getCounter(leader, "repair.sent.bytes") - divertedBytes)
             .isLessThan(

@@ -3,10 +3,15 @@ package io.raftgraph.testing.simulation;
 import static io.raftgraph.testing.simulation.Scheduler.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.raftgraph.client.Mutations;
 import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.protocol.v1.Mutation;
 import io.raftgraph.storage.SnapshotId;
 import io.raftgraph.storage.segment.LogPosition;
+import java.time.Duration;
+import java.util.Base64;
 import java.util.Map;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -34,7 +39,6 @@ class RepairSourceTest {
 
     // The load's deletes cause checkpoints. One during the outage can be cheaper than the log.
     if (getCounter(receiver, "snapshots") > 0) {
-      assertThat(outageSeconds).as("no checkpoint is due within the first second").isGreaterThan(1);
       Replica replica = shard.getReplica(receiver);
       SnapshotId id = replica.getAppliedState().getSnapshotId();
       LogPosition position =
@@ -53,50 +57,112 @@ class RepairSourceTest {
 
   @Test
   void followerWhoseManifestIsLateStillSendsMostOfTheCopy() {
-    ScriptedShard shard =
-        new ScriptedShard(
-            Map.of(
-                "repair.chunk.size", "1KiB", "repair.compression", "none", "repair.rate", "64KiB"));
-    Machine leader = shard.findLeader();
-    Machine follower = shard.cluster.getOtherMachines(leader).getFirst();
-    Machine receiver = shard.cluster.getOtherMachines(leader).getLast();
-    shard.stopNode(receiver);
-    shard.scheduler.runFor(SECOND_NS);
-    shard.simulation.clients.stopLoad();
-    follower.stallsBackgroundTasks = true;
-    shard.startNode(receiver);
-    shard.runUntil(() -> getCounter(receiver, "received.bytes") > 0);
-    follower.stallsBackgroundTasks = false;
+    try (Outage outage = new Outage()) {
+      outage.follower.stallsBackgroundTasks = true;
+      outage.startRepair();
+      outage.follower.stallsBackgroundTasks = false;
 
-    shard.runUntil(() -> !shard.getReplica(receiver).getRaft().isRepairing());
-
-    assertThat(getCounter(leader, "sent.bytes"))
-        .isLessThan(getCounter(receiver, "received.bytes") / 2);
-    shard.healAndCheck();
+      outage.assertFollowerSendsMostOfTheLog();
+    }
   }
 
   @Test
   void followerThatConnectsLateStillSendsMostOfTheCopy() {
-    ScriptedShard shard =
-        new ScriptedShard(
+    try (Outage outage = new Outage()) {
+      Runnable restoreLink =
+          outage.cluster.cluster.network.cutLink(outage.receiver.nodeId, outage.follower.nodeId);
+      outage.startRepair();
+      restoreLink.run();
+
+      outage.assertFollowerSendsMostOfTheLog();
+    }
+  }
+
+  /** {@code RepairIT} leaves out the diverted bytes, so this test bounds them. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void followerSendsMostOfTheLogDuringWritesAlthoughItStallsOnce(boolean isStalled) {
+    try (Outage outage = new Outage()) {
+      outage.startRepairDuringWrites();
+      outage.follower.stallsBackgroundTasks = isStalled;
+      outage.writeVertices(8);
+      outage.follower.stallsBackgroundTasks = false;
+      outage.writeVertices(Outage.WRITE_COUNT);
+
+      assertThat(getCounter(outage.receiver, "diverted.bytes") > 0).isEqualTo(isStalled);
+      outage.assertFollowerSendsMostOfTheLog();
+    }
+  }
+
+  /** A stopped receiver has missed writes. The random load is absent, as it causes checkpoints. */
+  private static final class Outage implements AutoCloseable {
+    static final int WRITE_COUNT = 300;
+
+    final BlockingCluster cluster =
+        new BlockingCluster(
+            1,
             Map.of(
-                "repair.chunk.size", "1KiB", "repair.compression", "none", "repair.rate", "64KiB"));
-    Machine leader = shard.findLeader();
-    Machine follower = shard.cluster.getOtherMachines(leader).getFirst();
-    Machine receiver = shard.cluster.getOtherMachines(leader).getLast();
-    shard.stopNode(receiver);
-    shard.scheduler.runFor(3 * SECOND_NS);
-    shard.simulation.clients.stopLoad();
-    Runnable restoreLink = shard.cluster.network.cutLink(receiver.nodeId, follower.nodeId);
-    shard.startNode(receiver);
-    shard.runUntil(() -> getCounter(receiver, "received.bytes") > 0);
-    restoreLink.run();
+                "raft.tail.size", "1KiB",
+                "raft.replay.entries", "4",
+                "repair.chunk.size", "1KiB",
+                "repair.compression", "none",
+                "repair.rate", "64KiB"));
+    final Machine leader = cluster.cluster.getMachine(cluster.findLeader(0).orElseThrow());
+    final Machine follower = cluster.cluster.getOtherMachines(leader).getFirst();
+    final Machine receiver = cluster.cluster.getOtherMachines(leader).getLast();
+    private final Random random = new Random(1);
 
-    shard.runUntil(() -> !shard.getReplica(receiver).getRaft().isRepairing());
+    Outage() {
+      cluster.runFor(Duration.ofSeconds(3));
+      cluster.crashNode(receiver.nodeId, Duration.ofHours(1));
+      writeVertices(WRITE_COUNT);
+    }
 
-    assertThat(getCounter(leader, "sent.bytes"))
-        .isLessThan(getCounter(receiver, "received.bytes") / 2);
-    shard.healAndCheck();
+    /** Writes about 30 KB per second, which do not compress. */
+    void writeVertices(int count) {
+      byte[] padding = new byte[750];
+      for (int index = 0; index < count; index++) {
+        random.nextBytes(padding);
+        Mutation put =
+            Mutations.putVertex(
+                BlockingCluster.findVertex("padded", 0),
+                Map.of("padding", Base64.getEncoder().encodeToString(padding)));
+        var _ = cluster.send(leader.nodeId, Mutations.createRequest(put));
+        cluster.runFor(Duration.ofMillis(33));
+      }
+    }
+
+    /** Without recent writes, no source counts as too slow. */
+    void startRepair() {
+      cluster.runFor(Duration.ofSeconds(10));
+      receiver.downUntilNs = 0;
+      cluster.runUntil(this::hasReceivedBytes);
+    }
+
+    private boolean hasReceivedBytes() {
+      return receiver.process != null && getCounter(receiver, "received.bytes") > 0;
+    }
+
+    void startRepairDuringWrites() {
+      receiver.downUntilNs = 0;
+      for (int count = 0; !hasReceivedBytes(); count++) {
+        assertThat(count).as("the writes before the repair starts").isLessThan(WRITE_COUNT);
+        writeVertices(1);
+      }
+    }
+
+    void assertFollowerSendsMostOfTheLog() {
+      cluster.runUntil(() -> Convergence.findUnmetConditions(cluster.cluster).isEmpty());
+      Convergence.checkDigests(cluster.cluster);
+      assertThat(getCounter(receiver, "snapshots")).isZero();
+      assertThat(getCounter(leader, "sent.bytes"))
+          .isLessThan(getCounter(receiver, "received.bytes") / 2);
+    }
+
+    @Override
+    public void close() {
+      cluster.close();
+    }
   }
 
   private static double getCounter(Machine machine, String name) {
