@@ -184,6 +184,44 @@ final class RequestIdReuseTest {
     }
   }
 
+  @Test
+  @ExpectedFailure("with a short timeout_ms, one dead and one briefly stalled node skip a claim")
+  void reusedIdWithAShortTimeoutIsRefusedDuringABriefStall() {
+    assertThat(countAppliedReusesDuringABriefStall(400)).isZero();
+  }
+
+  @Test
+  void reusedIdWithALongTimeoutIsRefusedDuringABriefStall() {
+    assertThat(countAppliedReusesDuringABriefStall(5000)).isZero();
+  }
+
+  /** Shard 0 keeps its majority, and the home shards on both faulty nodes lack it for 250 ms. */
+  private static long countAppliedReusesDuringABriefStall(int timeoutMs) {
+    try (BlockingCluster cluster = new BlockingCluster(1, 4, 3, Map.of())) {
+      cluster.runFor(Duration.ofSeconds(2));
+      for (int id = 0; id < ID_COUNT; id++) {
+        sendWrite(cluster, 1, createRequest(id, 1));
+      }
+      int leader = cluster.findLeader(0).orElseThrow();
+      List<Integer> replicaNodes =
+          cluster.getReplica(leader, 0).getLoop().getTopology().getReplicaNodes(0);
+      int deadNode = replicaNodes.stream().filter(node -> node != leader).findFirst().orElseThrow();
+      cluster.crashNode(deadNode, Duration.ofMinutes(2));
+      cluster.runFor(Duration.ofSeconds(5));
+      IntStream.rangeClosed(1, 4)
+          .filter(node -> !replicaNodes.contains(node))
+          .forEach(node -> cluster.pauseNode(node, Duration.ofMillis(250)));
+
+      var writes =
+          IntStream.range(0, ID_COUNT)
+              .mapToObj(
+                  id -> cluster.send(leader, createRequest(id, 0).setTimeoutMs(timeoutMs).build()))
+              .toList();
+      cluster.runUntil(() -> writes.stream().allMatch(CompletableFuture::isDone));
+      return writes.stream().filter(write -> !write.isCompletedExceptionally()).count();
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void idsAreCheckedAsSoonAsAnOutageHasEnded(boolean isCoordinatorPaused) {
