@@ -45,6 +45,8 @@ Every figure below is from its entry, which has the machine, the load and the no
 | [entry-compression](entry-compression.md) | How does an import write fewer bytes? | The leader compresses bulk entries with zstd. Extended by [packed-entries](packed-entries.md) | From 16.1 to 5.0 GB on disk; no CPU |
 | [packed-entries](packed-entries.md) | Can entries be smaller and cheaper to apply? | The store's layout, with a dictionary per entry | From 930 to 480 MB/s at 1.0M writes/s |
 | [schema](schema.md) | Where is a schema enforced, and how does it change online? | By each shard's leader, from its own log; a change first only watches | None in speed: it costs about 0.4 µs per write |
+| [attribution](attribution.md) | How does a change name its request? | Two fields at the end of the logged change; the schema selects them | None in speed: the principal costs 6% of stream bytes, and with the request id 18% |
+| [audit-log](audit-log.md) | Where are erasures and admin calls recorded? | In synced files of the receiving node, before the action | Not measured |
 | [window-aggregates](window-aggregates.md) | How is a hub's 24-hour sum made independent of its window? | A tree of summaries per long list, derived on the heap | From 21-35 to 21,500-28,000 queries/s at 120,000 edges |
 
 ## Storage

@@ -25,6 +25,8 @@ def test_tls_and_tokens_apply_to_requests_and_consumers(tmp_path):
         with Client(address, token=root_token, **options) as client:
             keys = write_vertices(client, "secure", range(8))
             assert list_keys(client.start_consumer(start="EARLIEST", follow=False)) == keys
+            batches = client.start_consumer(start="EARLIEST", follow=False)
+            assert {item["principal"] for batch in batches for item in batch.changes} == {"root"}
             read_token = client.create_credential(name="reader", roles=["ROLE_READ"])["token"]
 
         with Client(address, token=read_token, **options) as client:

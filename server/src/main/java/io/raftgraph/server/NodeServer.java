@@ -12,6 +12,7 @@ import io.raftgraph.server.api.ReceiveBudget;
 import io.raftgraph.server.api.RequestDispatcher;
 import io.raftgraph.server.api.RequestMetrics;
 import io.raftgraph.server.api.SendBudget;
+import io.raftgraph.server.audit.AuditLog;
 import io.raftgraph.server.bolt.BoltServer;
 import io.raftgraph.server.config.NodeDirectories;
 import io.raftgraph.server.config.ServerConfig;
@@ -92,6 +93,13 @@ public final class NodeServer {
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> platform.halt(failure));
     starter = new EngineStarter(config, loops.size(), platform);
     Endpoints nodeEndpoints = starter.createEndpoints();
+    AuditLog auditLog =
+        new AuditLog(
+            config
+                .findPath(ServerSettings.AUDIT_DIRECTORY)
+                .orElse(directories.getDataDirectory().resolve("audit")),
+            settings.get(ServerSettings.AUDIT_SIZE),
+            config.getNodeId());
     api =
         new ApiContext(
             settings,
@@ -102,12 +110,18 @@ public final class NodeServer {
                 .mapToObj(
                     index ->
                         new RequestDispatcher(
-                            loops.get(index), settings, nodeEndpoints, requestMetrics, registry))
+                            loops.get(index),
+                            settings,
+                            nodeEndpoints,
+                            auditLog,
+                            requestMetrics,
+                            registry))
                 .toList(),
             new Authenticator(
                 settings.get(ServerSettings.ROOT_TOKEN_HASH),
                 new CredentialLease(settings.get(ServerSettings.CREDENTIAL_TIMEOUT)),
                 settings.get(ServerSettings.ALLOW_UNCONFIRMED_RECOVERY)),
+            auditLog,
             new ReceiveBudget(
                 Math.max(
                     MIN_RECEIVE_BUDGET_BYTES,
@@ -116,7 +130,7 @@ public final class NodeServer {
                 Math.min(
                     MAX_SEND_BUDGET_BYTES, Runtime.getRuntime().maxMemory() / SEND_BUDGET_DIVISOR)),
             tls);
-    cypher = new NodeCypherService(settings, api.authenticator(), registry);
+    cypher = new NodeCypherService(settings, api.authenticator(), auditLog, registry);
     grpcServer = new GrpcServer(api, GrpcStreamHandlers.createHandlers(api));
     boltServer = new BoltServer(api, cypher, config.getBoltAddress());
     readiness = new ReadinessMonitor(loops.size(), grpcServer::setReady);

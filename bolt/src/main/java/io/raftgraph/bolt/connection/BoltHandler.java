@@ -6,10 +6,12 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.util.NetUtil;
 import io.raftgraph.bolt.codec.BoltFailure;
 import io.raftgraph.bolt.codec.Chunks;
 import io.raftgraph.bolt.codec.Handshake;
 import io.raftgraph.cypher.session.CypherSession;
+import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
@@ -150,7 +152,14 @@ public final class BoltHandler extends ChannelInboundHandlerAdapter implements C
   }
 
   private CypherSession authenticate(@Nullable String token) {
-    CypherSession opened = context.cypher().openSession(token);
+    CypherSession opened =
+        context
+            .cypher()
+            .openSession(
+                token,
+                channel.remoteAddress() instanceof InetSocketAddress address
+                    ? NetUtil.toSocketAddressString(address)
+                    : "");
     if (!hasAuthenticated && channel.isOpen()) {
       hasAuthenticated = true;
       authenticationTimer.cancel(false);

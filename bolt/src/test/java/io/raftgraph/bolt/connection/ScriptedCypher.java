@@ -28,7 +28,7 @@ final class ScriptedCypher implements CypherService {
   final AtomicInteger blockedStatementCount = new AtomicInteger();
 
   @Override
-  public CypherSession openSession(String token) {
+  public CypherSession openSession(String token, String clientAddress) {
     if (!TOKEN.equals(token)) {
       throw new CypherException(ErrorKind.UNAUTHENTICATED, "unknown token");
     }

@@ -12,5 +12,5 @@ public interface CypherService {
    * @param token the access token, without a scheme; ignored while authentication is disabled
    * @throws CypherException if {@code token} is invalid, or the node cannot check it yet
    */
-  CypherSession openSession(@Nullable String token);
+  CypherSession openSession(@Nullable String token, String clientAddress);
 }

@@ -11,9 +11,9 @@ public enum Attribution {
   NONE,
   PRINCIPAL,
   /**
-   * Also the request id, which tells the runs of one job apart. It is not the default because every
-   * consumer receives the id with every change. Enable it if several jobs share a credential, or to
-   * join changes with the callers' logs. See journal/attribution.md.
+   * Also the request id, which tells the runs of one job apart. It is not the default because it
+   * adds an eighth to the bytes of a stream of payments. Enable it if several jobs share a
+   * credential, or to join changes with the callers' logs. See journal/attribution.md.
    */
   REQUEST;
 

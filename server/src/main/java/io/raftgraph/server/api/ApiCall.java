@@ -12,6 +12,7 @@ import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
+import io.raftgraph.server.audit.AuditCaller;
 import io.raftgraph.server.json.FieldSelection;
 import io.raftgraph.server.security.Principal;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,9 @@ public abstract class ApiCall extends ScheduledRequest
   /** Null unless the call is in the sample of {@link StageMetrics}. */
   @Nullable StageTimer stageTimer;
 
+  /** Whether the audit log records this call as an action. */
+  boolean isAuditedAction;
+
   private boolean isCompleted;
 
   protected ApiCall(RequestDispatcher dispatcher, ApiMethod method, Principal principal) {
@@ -65,6 +69,15 @@ public abstract class ApiCall extends ScheduledRequest
 
   /** Returns the budget that the subclass charges for its unsent responses. */
   protected abstract SendBudget getSendBudget();
+
+  /** Returns the origin of the call for the audit log, without its principal. */
+  protected AuditCaller describeConnection() {
+    return new AuditCaller("", "", "");
+  }
+
+  final AuditCaller describeCaller() {
+    return describeConnection().withPrincipal(principal.getName());
+  }
 
   /** Returns whether small responses accumulate, so that they must be refused like large ones. */
   protected boolean hasUnreadBacklog() {

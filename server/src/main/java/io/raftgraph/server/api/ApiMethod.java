@@ -9,6 +9,7 @@ import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.ForceLeaderRequest;
 import io.raftgraph.server.security.Authenticator;
 import io.raftgraph.server.security.Principal;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,17 +32,33 @@ public record ApiMethod(
     boolean isNodeMethod,
     boolean hasResponseFields) {
 
-  /** Returns the caller, or throws {@link RaftGraphException} if it may not call this method. */
-  public Principal authorize(Authenticator authenticator, @Nullable String authorization) {
-    Principal principal =
-        requestPrototype instanceof DescribeNodeRequest
-            ? authenticator.authenticateWithSeed(authorization)
-            : authenticator.authenticate(authorization, isNodeMethod);
-    ErrorDetail refusal = findRefusal(principal);
-    if (refusal != null) {
-      throw new RaftGraphException(refusal);
-    }
-    return principal;
+  /** The admin calls that change nothing or transfer data, which tools repeat at a high rate. */
+  private static final Set<String> POLLED_METHODS =
+      Set.of(
+          "append_restore_log",
+          "check_safe_to_stop",
+          "describe_node",
+          "describe_restore",
+          "get_load",
+          "list_credentials",
+          "list_reads",
+          "offer_archive_snapshot",
+          "read_archive_log",
+          "read_archive_snapshot",
+          "verify_edges",
+          "verify_replicas",
+          "write_restore_snapshot");
+
+  /** Returns the caller, or throws {@link RaftGraphException} if its token is not accepted. */
+  Principal authenticate(Authenticator authenticator, @Nullable String authorization) {
+    return requestPrototype instanceof DescribeNodeRequest
+        ? authenticator.authenticateWithSeed(authorization)
+        : authenticator.authenticate(authorization, isNodeMethod);
+  }
+
+  /** Returns whether the audit log must record each call before it starts. */
+  boolean isAdminAction() {
+    return role == AccessRole.ROLE_ADMIN && !POLLED_METHODS.contains(name);
   }
 
   /** Returns the error for a call by {@code principal}, or null if the call is allowed. */

@@ -3,12 +3,14 @@ package io.raftgraph.server.api;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
 import com.google.protobuf.MessageLite;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.raftgraph.engine.admission.RequestPriority;
 import io.raftgraph.engine.admission.RequestScheduler;
 import io.raftgraph.engine.runtime.Endpoints;
 import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.RequestContext;
 import io.raftgraph.engine.runtime.RequestStage;
 import io.raftgraph.engine.runtime.Settings;
 import io.raftgraph.protocol.Errors;
@@ -20,8 +22,11 @@ import io.raftgraph.protocol.v1.AccessRole;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.MultiReadRequest;
+import io.raftgraph.protocol.v1.WriteRequest;
 import io.raftgraph.protocol.wire.MalformedDataException;
 import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.server.audit.AuditLog;
+import io.raftgraph.server.audit.ErasureDetector;
 import io.raftgraph.server.config.ServerSettings;
 import io.raftgraph.server.json.FieldSelection;
 import io.raftgraph.server.loop.Pacer;
@@ -58,6 +63,7 @@ public final class RequestDispatcher {
 
   private final ServerLoop loop;
   private final Endpoints nodeEndpoints;
+  private final AuditLog auditLog;
   private final AdmissionControl admission;
   private final RequestMetrics.Recorder recorder;
   private final StageMetrics stages;
@@ -81,12 +87,14 @@ public final class RequestDispatcher {
       ServerLoop loop,
       Settings settings,
       Endpoints nodeEndpoints,
+      AuditLog auditLog,
       RequestMetrics metrics,
       MeterRegistry registry) {
     this.stages = new StageMetrics(registry);
     this.loop = loop;
     this.pacer = loop.getPacer();
     this.nodeEndpoints = nodeEndpoints;
+    this.auditLog = auditLog;
     long heapShare =
         Runtime.getRuntime().maxMemory() / HEAP_DIVISOR / settings.get(ServerSettings.EVENT_LOOPS);
     this.admission =
@@ -183,18 +191,60 @@ public final class RequestDispatcher {
 
   private void handleRequest(ApiCall call, byte[] bytes, int offset, int length) {
     call.beginStage(RequestStage.PLANNING);
+    if (call.method.isAdminAction()
+        || (call.method.requestPrototype() instanceof WriteRequest
+            && ErasureDetector.hasErasure(reader.wrap(bytes, offset, length)))) {
+      startAuditedAction(call, Arrays.copyOfRange(bytes, offset, offset + length));
+    } else {
+      runHandler(call, call, bytes, offset, length);
+    }
+  }
+
+  private void startAuditedAction(ApiCall call, byte[] request) {
+    Message decoded;
+    try {
+      decoded = (Message) decodeRequest(call.method, request, 0, request.length);
+    } catch (RaftGraphException e) {
+      call.fail(e.getDetail());
+      return;
+    }
+    call.isAuditedAction = true;
+    auditLog.runAction(
+        call.describeCaller(),
+        decoded instanceof WriteRequest ? "erase" : call.method.name(),
+        decoded,
+        call,
+        this::resumeOnLoop,
+        context -> runHandler(call, context, request, 0, request.length));
+  }
+
+  /** Thread-safe. Completing a call can start queued ones, which need a current clock. */
+  private void resumeOnLoop(Runnable task) {
+    loop.getIoLoop()
+        .execute(
+            () -> {
+              beginRequests();
+              if (loop.hasEngine()) {
+                activateEngineLoop();
+              }
+              task.run();
+            });
+  }
+
+  private void runHandler(
+      ApiCall call, RequestContext context, byte[] bytes, int offset, int length) {
     try {
       if (call.method.hasResponseFields()) {
         call.selection = parseSelection(call.method, bytes, offset, length);
       }
       selectEndpoints(call.method)
           .handleEncoded(
-              call.method.requestPrototype().getClass(), bytes, offset, length, call, call);
+              call.method.requestPrototype().getClass(), bytes, offset, length, call, context);
     } catch (RaftGraphException e) {
-      call.fail(e.getDetail());
+      context.fail(e.getDetail());
     } catch (RuntimeException e) {
       LOG.error("the handler of {} failed", call.method.name(), e);
-      call.fail(
+      context.fail(
           call.method.role() == AccessRole.ROLE_READ
               ? ErrorCode.UNAVAILABLE
               : ErrorCode.OUTCOME_UNKNOWN,
@@ -259,6 +309,10 @@ public final class RequestDispatcher {
     if (call.admittedBytes >= 0) {
       admission.release(call.admittedBytes);
       recorder.recordLatency(call.method, System.nanoTime() - call.startNs);
+    }
+    if (!call.isAuditedAction
+        && (call.method.role() == AccessRole.ROLE_ADMIN || AuditLog.isRefusal(error))) {
+      auditLog.recordSampled(call.describeCaller(), call.method.name(), error);
     }
     if (error != null) {
       recorder.recordError(call.method, error.getCode());

@@ -15,6 +15,7 @@ import io.raftgraph.server.api.ApiMethod;
 import io.raftgraph.server.api.ApiMethods;
 import io.raftgraph.server.api.RequestDispatcher;
 import io.raftgraph.server.api.SendBudget;
+import io.raftgraph.server.audit.AuditCaller;
 import io.raftgraph.server.security.Principal;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -46,7 +47,8 @@ final class RoutingTable {
   /** Blocks for up to a second while a node is silent. */
   List<String> listAddresses(@Nullable String token) {
     try {
-      STATUS.authorize(api.authenticator(), token == null ? null : "Bearer " + token);
+      api.authorize(
+          STATUS, token == null ? null : "Bearer " + token, new AuditCaller("", "bolt", ""));
     } catch (RaftGraphException e) {
       ErrorKind kind =
           e.getCode() == ErrorCode.UNAUTHENTICATED

@@ -62,6 +62,14 @@ public final class ServerSettings {
           "node.witness_directory",
           "A directory on tmpfs that proves the data directory current after a process restart. Default: under /dev/shm.",
           Path::of);
+  public static final Setting<Optional<Path>> AUDIT_DIRECTORY =
+      createOptional(
+          "audit.directory",
+          "Holds this node's audit log. Default: 'audit' in the data directory.",
+          Path::of);
+  public static final Setting<Long> AUDIT_SIZE =
+      Setting.ofSize(
+          "audit.size", "1GiB", "The size of the audit log, beyond which old files are deleted.");
   public static final Setting<Duration> SHUTDOWN_TIMEOUT =
       Setting.ofDuration(
           "node.shutdown_timeout",
@@ -169,6 +177,7 @@ public final class ServerSettings {
         definitions, TLS_CERTIFICATE, TLS_PRIVATE_KEY, TLS_CA_CERTIFICATE, ROOT_TOKEN_HASH);
 
     Collections.addAll(definitions, CREDENTIAL_TIMEOUT, ALLOW_UNCONFIRMED_RECOVERY, ASYNC_TEARDOWN);
+    Collections.addAll(definitions, AUDIT_DIRECTORY, AUDIT_SIZE);
     definitions.addAll(CypherSettings.ALL);
     definitions.addAll(Engine.SETTINGS);
     return definitions;

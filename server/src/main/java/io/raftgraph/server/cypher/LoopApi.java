@@ -12,6 +12,8 @@ import io.raftgraph.protocol.v1.ApplySchemaRequest;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.WriteRequest;
+import io.raftgraph.server.audit.AuditCaller;
+import io.raftgraph.server.audit.AuditLog;
 import io.raftgraph.server.cypher.store.NativeApi;
 import io.raftgraph.server.security.Principal;
 import java.util.ArrayList;
@@ -27,7 +29,13 @@ import java.util.function.Supplier;
  * token also ends a running statement.
  */
 record LoopApi(
-    Engine engine, EngineLoop loop, Principal principal, int shardCount, Supplier<StatementRun> run)
+    Engine engine,
+    EngineLoop loop,
+    Principal principal,
+    AuditLog auditLog,
+    AuditCaller caller,
+    int shardCount,
+    Supplier<StatementRun> run)
     implements NativeApi {
   private static final long BULK_RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
@@ -79,7 +87,7 @@ record LoopApi(
       List<? extends MessageLite> requests, long maxResponseBytes) {
     StatementRun current = run.get();
     return new RequestBatch(
-            loop, engine.getRequestScheduler(loop), principal.getName(), requests, maxResponseBytes)
+            loop, engine.getRequestScheduler(loop), auditLog, caller, requests, maxResponseBytes)
         .setSharedRound(current.getSharedRound())
         .submit(current.getPriority(), current.getRank());
   }

@@ -15,6 +15,8 @@ import io.raftgraph.engine.Engine;
 import io.raftgraph.engine.runtime.Settings;
 import io.raftgraph.graph.schema.CompiledSchema;
 import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.server.audit.AuditCaller;
+import io.raftgraph.server.audit.AuditLog;
 import io.raftgraph.server.config.CypherSettings;
 import io.raftgraph.server.config.ServerSettings;
 import io.raftgraph.server.cypher.store.IndexCatalog;
@@ -48,6 +50,7 @@ public final class NodeCypherService implements CypherService {
   private static final int SEED_BYTES = 48;
 
   private final Authenticator authenticator;
+  private final AuditLog auditLog;
   private final int loopCount;
   private final Limits defaultLimits;
   private final Duration maxTimeout;
@@ -73,7 +76,9 @@ public final class NodeCypherService implements CypherService {
   private volatile int shardCount;
   private volatile boolean isStopping;
 
-  public NodeCypherService(Settings settings, Authenticator authenticator, MeterRegistry registry) {
+  public NodeCypherService(
+      Settings settings, Authenticator authenticator, AuditLog auditLog, MeterRegistry registry) {
+    this.auditLog = auditLog;
     this.authenticator = authenticator;
     loopCount = settings.get(ServerSettings.EVENT_LOOPS);
     ThreadScheduling.createCarrierPool();
@@ -123,17 +128,19 @@ public final class NodeCypherService implements CypherService {
   }
 
   @Override
-  public CypherSession openSession(@Nullable String token) {
+  public CypherSession openSession(@Nullable String token, String clientAddress) {
+    AuditCaller connection = new AuditCaller("", "bolt", clientAddress);
     try {
       return openSessionFor(
-          authenticator.authenticate(token == null ? null : "Bearer " + token, false));
+          authenticator.authenticate(token == null ? null : "Bearer " + token, false), connection);
     } catch (RaftGraphException e) {
+      auditLog.recordRefusal(connection, "cypher", e.getDetail());
       throw NativeErrors.convertError(e.getDetail());
     }
   }
 
   /** Like {@link #openSession}, for a caller that is already authenticated. */
-  public CypherSession openSessionFor(Principal principal) {
+  public CypherSession openSessionFor(Principal principal, AuditCaller connection) {
     int loopIndex =
         Thread.currentThread() instanceof ServerLoop loop
             ? loop.getIndex()
@@ -142,7 +149,13 @@ public final class NodeCypherService implements CypherService {
     synchronized (random) {
       sessionRandom = random.split();
     }
-    return new NodeSession(this, principal, loopIndex, sessionRandom, memory.createReservation());
+    return new NodeSession(
+        this,
+        principal,
+        connection.withPrincipal(principal.getName()),
+        loopIndex,
+        sessionRandom,
+        memory.createReservation());
   }
 
   Engine requireEngine() {
@@ -159,6 +172,10 @@ public final class NodeCypherService implements CypherService {
       throw new CypherException(
           ErrorKind.UNAVAILABLE, "This node is stopping; retry on another node");
     }
+  }
+
+  AuditLog getAuditLog() {
+    return auditLog;
   }
 
   int getShardCount() {

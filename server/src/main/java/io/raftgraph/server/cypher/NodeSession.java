@@ -16,6 +16,7 @@ import io.raftgraph.engine.Engine;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.protocol.v1.AccessRole;
 import io.raftgraph.protocol.v1.ErrorDetail;
+import io.raftgraph.server.audit.AuditCaller;
 import io.raftgraph.server.cypher.store.NativeErrors;
 import io.raftgraph.server.cypher.store.NativeGraph;
 import io.raftgraph.server.security.Principal;
@@ -37,6 +38,7 @@ final class NodeSession implements CypherSession {
 
   private final NodeCypherService service;
   private final Principal principal;
+  private final AuditCaller caller;
   private final int loopIndex;
   private final RandomGenerator random;
   private final StatementMemory.Reservation memory;
@@ -47,11 +49,13 @@ final class NodeSession implements CypherSession {
   NodeSession(
       NodeCypherService service,
       Principal principal,
+      AuditCaller caller,
       int loopIndex,
       RandomGenerator random,
       StatementMemory.Reservation memory) {
     this.service = service;
     this.principal = principal;
+    this.caller = caller;
     this.loopIndex = loopIndex;
     this.random = random;
     this.memory = memory;
@@ -78,7 +82,13 @@ final class NodeSession implements CypherSession {
     NativeGraph graph =
         new NativeGraph(
             new LoopApi(
-                engine, loop, principal, service.getShardCount(), () -> requireNonNull(currentRun)),
+                engine,
+                loop,
+                principal,
+                service.getAuditLog(),
+                caller,
+                service.getShardCount(),
+                () -> requireNonNull(currentRun)),
             options,
             random);
     open =
@@ -245,6 +255,7 @@ final class NodeSession implements CypherSession {
   private void requireRole(AccessRole role) {
     ErrorDetail refusal = principal.findRefusal(role);
     if (refusal != null) {
+      service.getAuditLog().recordRefusal(caller, "cypher", refusal);
       throw NativeErrors.convertError(refusal);
     }
   }

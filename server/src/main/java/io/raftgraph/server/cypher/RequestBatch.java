@@ -8,10 +8,13 @@ import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.RequestContext;
 import io.raftgraph.engine.runtime.SharedRound;
 import io.raftgraph.protocol.Errors;
+import io.raftgraph.protocol.v1.ApplySchemaRequest;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.WriteRequest;
 import io.raftgraph.server.api.RequestDispatcher;
+import io.raftgraph.server.audit.AuditCaller;
+import io.raftgraph.server.audit.AuditLog;
 import io.raftgraph.server.cypher.store.NativeApi.Reply;
 import java.util.Arrays;
 import java.util.List;
@@ -30,7 +33,8 @@ final class RequestBatch extends ScheduledRequest {
 
   private final EngineLoop loop;
   private final RequestScheduler scheduler;
-  private final String principal;
+  private final AuditLog auditLog;
+  private final AuditCaller caller;
   private final List<? extends MessageLite> requests;
   private final byte[][] encodedRequests;
   private final boolean isWrite;
@@ -45,12 +49,14 @@ final class RequestBatch extends ScheduledRequest {
   RequestBatch(
       EngineLoop loop,
       RequestScheduler scheduler,
-      String principal,
+      AuditLog auditLog,
+      AuditCaller caller,
       List<? extends MessageLite> requests,
       long maxResponseBytes) {
     this.loop = loop;
     this.scheduler = scheduler;
-    this.principal = principal;
+    this.auditLog = auditLog;
+    this.caller = caller;
     this.requests = requests;
     this.maxResponseBytes = maxResponseBytes;
     isWrite = requests.getFirst() instanceof WriteRequest;
@@ -83,19 +89,33 @@ final class RequestBatch extends ScheduledRequest {
   @Override
   protected void startQueued() {
     for (int index = 0; index < replies.length; index++) {
-      MessageLite request = requests.get(index);
-      byte[] encoded = encodedRequests[index];
       Call call = new Call(index);
-      try {
-        loop.getEndpoints()
-            .handleEncoded(
-                request.getClass(), encoded, 0, encoded.length, (_, _, _) -> request, call);
-      } catch (RuntimeException e) {
-        LOG.error("the handler of {} failed", request.getClass().getSimpleName(), e);
-        call.fail(
-            isWrite ? ErrorCode.OUTCOME_UNKNOWN : ErrorCode.INTERNAL,
-            "internal error; see the node's log");
+      if (requests.get(index) instanceof ApplySchemaRequest request) {
+        auditLog.runAction(
+            caller,
+            "apply_schema",
+            request,
+            call,
+            loop,
+            context -> runHandler(call.index, context));
+      } else {
+        runHandler(index, call);
       }
+    }
+  }
+
+  private void runHandler(int index, RequestContext context) {
+    MessageLite request = requests.get(index);
+    byte[] encoded = encodedRequests[index];
+    try {
+      loop.getEndpoints()
+          .handleEncoded(
+              request.getClass(), encoded, 0, encoded.length, (_, _, _) -> request, context);
+    } catch (RuntimeException e) {
+      LOG.error("the handler of {} failed", request.getClass().getSimpleName(), e);
+      context.fail(
+          isWrite ? ErrorCode.OUTCOME_UNKNOWN : ErrorCode.INTERNAL,
+          "internal error; see the node's log");
     }
   }
 
@@ -125,7 +145,7 @@ final class RequestBatch extends ScheduledRequest {
 
     @Override
     public String getPrincipal() {
-      return principal;
+      return caller.principal();
     }
 
     @Override

@@ -16,6 +16,7 @@ import io.raftgraph.server.api.ApiCall;
 import io.raftgraph.server.api.ApiMethod;
 import io.raftgraph.server.api.RequestDispatcher;
 import io.raftgraph.server.api.SendBudget;
+import io.raftgraph.server.audit.AuditCaller;
 import io.raftgraph.server.loop.ServerLoop;
 import io.raftgraph.server.security.Principal;
 import org.jspecify.annotations.Nullable;
@@ -200,6 +201,11 @@ final class BatchWorker {
     @Override
     public boolean isRackLocal() {
       return options.isRackLocal();
+    }
+
+    @Override
+    protected AuditCaller describeConnection() {
+      return GuardedCall.describeConnection(stream);
     }
 
     @Override

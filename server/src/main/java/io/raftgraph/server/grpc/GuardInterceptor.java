@@ -12,7 +12,7 @@ import io.raftgraph.protocol.v1.AccessRole;
 import io.raftgraph.server.api.ApiContext;
 import io.raftgraph.server.api.ApiMethod;
 import io.raftgraph.server.api.ApiMethods;
-import io.raftgraph.server.security.Authenticator;
+import io.raftgraph.server.audit.AuditCaller;
 import io.raftgraph.server.security.Principal;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -25,7 +25,6 @@ final class GuardInterceptor implements ServerInterceptor {
   /** A health check needs no token, and a watch retains its service name. */
   private static final int MAX_HEALTH_REQUEST_BYTES = 1024;
 
-  private final Authenticator authenticator;
   private final ApiContext api;
   private final Map<String, ApiMethod> methodsByName =
       ApiMethods.ALL.stream()
@@ -35,7 +34,6 @@ final class GuardInterceptor implements ServerInterceptor {
 
   GuardInterceptor(ApiContext api) {
     this.api = api;
-    this.authenticator = api.authenticator();
   }
 
   @Override
@@ -55,10 +53,11 @@ final class GuardInterceptor implements ServerInterceptor {
     try {
       // Checked first: UNAUTHENTICATED from another cluster would end the client's retries.
       api.checkTarget(headers::get);
+      AuditCaller connection = GuardedCall.describeConnection(call);
       Principal principal =
           method == null
-              ? authenticator.authorize(authorization, AccessRole.ROLE_ANY)
-              : method.authorize(authenticator, authorization);
+              ? api.authorize("reflection", AccessRole.ROLE_ANY, authorization, connection)
+              : api.authorize(method, authorization, connection);
       guardedCall =
           new GuardedCall<>(
               call, principal, PriorityHeader.isBulk(headers.get(PriorityHeader.KEY)));

@@ -1,6 +1,7 @@
 package io.raftgraph.server.grpc;
 
 import io.grpc.ForwardingServerCall;
+import io.grpc.Grpc;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;
@@ -9,6 +10,7 @@ import io.raftgraph.protocol.GrpcErrors;
 import io.raftgraph.protocol.v1.AccessRole;
 import io.raftgraph.protocol.v1.ChangeStreamsGrpc;
 import io.raftgraph.protocol.v1.ErrorDetail;
+import io.raftgraph.server.audit.AuditCaller;
 import io.raftgraph.server.security.Principal;
 
 /**
@@ -35,7 +37,14 @@ final class GuardedCall<Q, R> extends ForwardingServerCall.SimpleForwardingServe
     return ((GuardedCall<?, ?>) call).principal;
   }
 
-  /** Returns whether such a call has asked for bulk priority. */
+  static AuditCaller describeConnection(ServerCall<?, ?> call) {
+    return AuditCaller.ofConnection(
+        "grpc", call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR));
+  }
+
+  /**
+   * Returns whether a call that has passed {@link GuardInterceptor} has asked for bulk priority.
+   */
   static boolean isBulk(ServerCall<?, ?> call) {
     return ((GuardedCall<?, ?>) call).isBulk;
   }

@@ -12,6 +12,7 @@ import io.raftgraph.server.api.ApiCall;
 import io.raftgraph.server.api.ApiMethod;
 import io.raftgraph.server.api.RequestDispatcher;
 import io.raftgraph.server.api.SendBudget;
+import io.raftgraph.server.audit.AuditCaller;
 import java.util.Arrays;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -58,6 +59,11 @@ final class UnaryListener extends ServerCall.Listener<byte[]> {
           @Override
           public long getDeadlineTimeMs() {
             return deadlineTimeMs;
+          }
+
+          @Override
+          protected AuditCaller describeConnection() {
+            return GuardedCall.describeConnection(call);
           }
 
           @Override

@@ -41,7 +41,7 @@ final class CypherCall implements HttpConnection.BodyReader {
   CypherCall(
       NodeCypherService service, Principal principal, Channel channel, SendBudget sendBudget) {
     this.service = service;
-    this.session = service.openSessionFor(principal);
+    this.session = service.openSessionFor(principal, HttpRouter.describeConnection(channel));
     this.channel = channel;
     this.sendBudget = sendBudget;
     memory = service.createReservation();

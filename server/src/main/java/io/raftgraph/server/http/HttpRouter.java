@@ -24,6 +24,7 @@ import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.server.api.ApiContext;
 import io.raftgraph.server.api.ApiMethod;
 import io.raftgraph.server.api.ApiMethods;
+import io.raftgraph.server.audit.AuditCaller;
 import io.raftgraph.server.config.ServerSettings;
 import io.raftgraph.server.http.HttpConnection.BodyHandler;
 import io.raftgraph.server.security.Principal;
@@ -84,8 +85,10 @@ final class HttpRouter {
             refuseRoute(HttpResponseStatus.METHOD_NOT_ALLOWED, "this path needs the method POST");
       }
       Principal principal =
-          method.authorize(
-              api.authenticator(), request.headers().get(HttpHeaderNames.AUTHORIZATION));
+          api.authorize(
+              method,
+              request.headers().get(HttpHeaderNames.AUTHORIZATION),
+              describeConnection(channel));
       onAuthorized.run();
       JsonCall call =
           new JsonCall(
@@ -105,12 +108,12 @@ final class HttpRouter {
         return _ ->
             refuseRoute(HttpResponseStatus.METHOD_NOT_ALLOWED, "this path needs the method POST");
       }
-      Principal principal = authorize(request, AccessRole.ROLE_READ);
+      Principal principal = authorize(channel, request, "cypher", AccessRole.ROLE_READ);
       onAuthorized.run();
       return new CypherCall(sources.cypher(), principal, channel, api.sendBudget());
     }
     if (isGet && path.startsWith(STREAM_PATH_PREFIX)) {
-      Principal principal = authorize(request, AccessRole.ROLE_STREAM);
+      Principal principal = authorize(channel, request, "subscribe", AccessRole.ROLE_STREAM);
       onAuthorized.run();
       if (request.protocolVersion().equals(HttpVersion.HTTP_1_0)) {
         channel.pipeline().addLast(new ChunkedEncodingRemover());
@@ -122,7 +125,7 @@ final class HttpRouter {
       case "/health/live" -> _ -> reportHealth(true);
       case "/health/ready" -> _ -> reportHealth(sources.isReady().getAsBoolean());
       case "/metrics" -> {
-        authorize(request, AccessRole.ROLE_ANY);
+        authorize(channel, request, "metrics", AccessRole.ROLE_ANY);
         onAuthorized.run();
         yield _ -> CompletableFuture.supplyAsync(this::scrapeMetrics, backgroundExecutor);
       }
@@ -134,9 +137,17 @@ final class HttpRouter {
     };
   }
 
-  private Principal authorize(HttpRequest request, AccessRole role) {
-    return api.authenticator()
-        .authorize(request.headers().get(HttpHeaderNames.AUTHORIZATION), role);
+  static AuditCaller describeConnection(Channel channel) {
+    return AuditCaller.ofConnection("http", channel.remoteAddress());
+  }
+
+  private Principal authorize(
+      Channel channel, HttpRequest request, String action, AccessRole role) {
+    return api.authorize(
+        action,
+        role,
+        request.headers().get(HttpHeaderNames.AUTHORIZATION),
+        describeConnection(channel));
   }
 
   /**

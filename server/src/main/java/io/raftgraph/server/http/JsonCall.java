@@ -12,6 +12,7 @@ import io.raftgraph.server.api.ApiCall;
 import io.raftgraph.server.api.ApiMethod;
 import io.raftgraph.server.api.RequestDispatcher;
 import io.raftgraph.server.api.SendBudget;
+import io.raftgraph.server.audit.AuditCaller;
 import io.raftgraph.server.json.ProtoJson;
 import io.raftgraph.server.security.Principal;
 import java.io.ByteArrayOutputStream;
@@ -80,6 +81,11 @@ final class JsonCall extends ApiCall implements HttpConnection.BodyReader {
   @Override
   public long getDeadlineTimeMs() {
     return deadlineTimeMs;
+  }
+
+  @Override
+  protected AuditCaller describeConnection() {
+    return HttpRouter.describeConnection(channel);
   }
 
   @Override

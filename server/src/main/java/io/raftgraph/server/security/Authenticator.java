@@ -4,7 +4,6 @@ import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.AccessRole;
 import io.raftgraph.protocol.v1.Credential;
 import io.raftgraph.protocol.v1.ErrorCode;
-import io.raftgraph.protocol.v1.ErrorDetail;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -44,20 +43,6 @@ public final class Authenticator {
                     .build());
     updateCredentials(List.of());
     isLoaded = false;
-  }
-
-  /**
-   * Returns the caller that sent the header {@code authorization}.
-   *
-   * @throws RaftGraphException if its token is invalid or lacks {@code role}
-   */
-  public Principal authorize(@Nullable String authorization, AccessRole role) {
-    Principal principal = authenticate(authorization, false);
-    ErrorDetail refusal = principal.findRefusal(role);
-    if (refusal != null) {
-      throw new RaftGraphException(refusal);
-    }
-    return principal;
   }
 
   /**
