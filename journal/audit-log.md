@@ -19,5 +19,6 @@ Nothing recorded who erased a vertex, changed the schema or forced a leader.
 - **Polls are sampled.** `backup --follow` and `verify` need the admin role and call continuously. A sync for each would slow them and drown the log. A new admin call is an action unless it is listed as a poll.
 - **HMACs instead of hashes.** A SHA-256 of an email address is reversed by guessing. The request id is hashed too, because callers build it from the key.
 - **No error messages.** A refused schema change quotes the keys of violating elements, which may be erased later.
+- **Escaping is a pass over the finished line.** Jackson's `setHighestNonEscapedChar` was tried first, but `writeUTF8String`, which writes the strings of a message, ignores it.
 
 Ordinary writes pay only for `ErasureDetector`, which reads the tags of a request and of its mutations. Its time was not measured. An action waits for two more syncs.

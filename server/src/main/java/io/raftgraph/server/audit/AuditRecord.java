@@ -1,15 +1,22 @@
 package io.raftgraph.server.audit;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.google.common.escape.ArrayBasedCharEscaper;
+import com.google.common.escape.Escaper;
 import com.google.protobuf.Message;
 import io.raftgraph.protocol.v1.WriteRequest;
 import io.raftgraph.server.json.JsonMessageWriter;
 import io.raftgraph.server.json.ProtoJson;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
+import java.util.HexFormat;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,10 +39,25 @@ record AuditRecord(
   private static final DateTimeFormatter TIME_FORMAT =
       new DateTimeFormatterBuilder().appendInstant(6).toFormatter();
 
+  private static final Escaper ESCAPER =
+      new ArrayBasedCharEscaper(Map.of(), ' ', '~') {
+        @Override
+        protected char[] escapeUnsafe(char character) {
+          return ("\\u" + HexFormat.of().toHexDigits(character)).toCharArray();
+        }
+      };
+
+  /** Writes only printable ASCII, so that user text cannot control a terminal or end a line. */
   void writeLine(OutputStream output, int nodeId, Erasures erasures) throws IOException {
+    ByteArrayOutputStream json = new ByteArrayOutputStream();
+    writeJson(json, nodeId, erasures);
+    // The generator has escaped the characters below U+0020, but copies the others of a message.
+    output.write(ESCAPER.escape(json.toString(UTF_8)).getBytes(UTF_8));
+    output.write('\n');
+  }
+
+  private void writeJson(OutputStream output, int nodeId, Erasures erasures) throws IOException {
     try (JsonGenerator json = ProtoJson.createGenerator(output)) {
-      // Leaves only printable ASCII, so that user text cannot control a terminal or end a line.
-      json.setHighestNonEscapedChar(Byte.MAX_VALUE);
       json.writeStartObject();
       json.writeStringField("time", TIME_FORMAT.format(time));
       json.writeNumberField("node", nodeId);
@@ -58,7 +80,6 @@ record AuditRecord(
         JsonMessageWriter.writeMessage(json, request);
       }
       json.writeEndObject();
-      json.writeRaw('\n');
     }
   }
 }
