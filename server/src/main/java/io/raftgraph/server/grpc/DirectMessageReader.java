@@ -15,8 +15,8 @@ import io.netty.handler.codec.http2.Http2Stream;
  * Takes each DATA frame of one gRPC stream that is exactly one message, and so avoids gRPC's
  * deframer and executors; see journal/check-cpu.md. Confined to the connection's loop.
  *
- * <p>Every other frame goes through gRPC, which therefore still handles all backpressure and all
- * malformed input. The stream must have no compression.
+ * <p>Every other frame with data goes through gRPC, which therefore still handles all backpressure
+ * and all malformed input. The stream must have no compression.
  */
 final class DirectMessageReader {
   /** Receives the messages that gRPC does not. */
@@ -55,6 +55,10 @@ final class DirectMessageReader {
   }
 
   private boolean tryRead(ByteBuf frame, boolean endsStream) {
+    if (!frame.isReadable() && !endsStream) {
+      // gRPC's deframer fails on two adjacent empty frames, and taking messages makes them so.
+      return true;
+    }
     int start = frame.readerIndex();
     int length = frame.readableBytes() - MESSAGE_PREFIX_BYTES;
     if (pendingBytes != 0

@@ -100,6 +100,18 @@ class DirectMessageReaderTest implements DirectMessageReader.Receiver {
     assertThat(messages).isEmpty();
   }
 
+  @Test
+  void dropsEmptyFramesUnlessTheyEndTheStream() throws Http2Exception {
+    for (String frame : List.of("", FRAME, "", "00", "")) {
+      readFrame(STREAM_ID, frame, false);
+    }
+    assertThat(readFrame(STREAM_ID, "", false)).isEqualTo(PADDING_BYTES);
+    readFrame(STREAM_ID, "", true);
+
+    assertThat(messages).containsExactly("0a0b0c");
+    assertThat(grpcFrames).containsExactly("00", "");
+  }
+
   @Override
   public boolean acceptsMessage() {
     return acceptsMessages;
