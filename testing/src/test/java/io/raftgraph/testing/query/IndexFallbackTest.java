@@ -116,6 +116,21 @@ final class IndexFallbackTest {
   }
 
   @Test
+  void omittedEdgesCountTowardMaxDegree() {
+    indexed.applySchema(IndexSchemas.NEWEST);
+    cluster.write(IntStream.rangeClosed(2, 6).mapToObj(key -> createTransfer(0, key)).toList());
+    String fields = "'steps': [{'labels': ['transfer'], 'limit': 1, 'max_degree': %d%s}]";
+
+    TraverseResponse skipped = traverse(INDEX_NODE, fields.formatted(5, ""));
+    assertThat(skipped.getAnsweredByIndex()).isTrue();
+    assertThat(listKeys(skipped)).isEmpty();
+    assertThat(listKeys(traverse(INDEX_NODE, fields.formatted(6, "")))).containsExactly("6");
+    // Only the shards can count the 5 edges of this window, of which the index stores 3.
+    assertThat(listKeys(traverse(INDEX_NODE, fields.formatted(4, ", 'from_ms': 2")))).isEmpty();
+    assertThat(indexed.getQueryCount("fallbacks", "reason", "older_edges")).isEqualTo(1);
+  }
+
+  @Test
   void cachedPlanUsesTheWindowOfEachRequest() {
     String fields = "'steps': [{'labels': ['transfer'], 'from_ms': %d}]";
     assertThat(listKeys(traverse(INDEX_NODE, fields.formatted(1)))).containsExactly("1");
