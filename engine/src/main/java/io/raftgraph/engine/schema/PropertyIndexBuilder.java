@@ -1,17 +1,19 @@
 package io.raftgraph.engine.schema;
 
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Gauge;
+import java.util.concurrent.ConcurrentHashMap;
 import io.raftgraph.engine.background.BackgroundQueue;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.ReplicaListener;
 import io.raftgraph.engine.shard.TaskGuard;
 import io.raftgraph.graph.schema.ShardSchema;
 import io.raftgraph.graph.store.PropertyIndexes;
-import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Builds the property indexes of one loop's replicas, in slices that a background queue paces. A
+ * Builds the property indexes of a node's replicas, each on its loop, in slices that a background queue paces. A
  * build starts when a replica gets a new state or a new schema. Writes go on between the slices.
  */
 final class PropertyIndexBuilder implements ReplicaListener {
@@ -22,11 +24,13 @@ final class PropertyIndexBuilder implements ReplicaListener {
 
   private final BackgroundQueue queue;
 
-  /** The replicas with a queued or delayed slice. */
-  private final Set<Replica> buildingReplicas = new HashSet<>();
+  /** The replicas with a queued or delayed slice, of all loops of the node. */
+  private final Set<Replica> buildingReplicas = ConcurrentHashMap.newKeySet();
 
-  PropertyIndexBuilder(BackgroundQueue queue) {
+  PropertyIndexBuilder(BackgroundQueue queue, MeterRegistry registry) {
     this.queue = queue;
+    Gauge.builder("raftgraph.property.index.building.replicas", buildingReplicas::size).register(registry);
+    Gauge.builder("raftgraph.property.index.memory.bytes", PropertyIndexes::getProcessMemoryBytes).register(registry);
   }
 
   @Override

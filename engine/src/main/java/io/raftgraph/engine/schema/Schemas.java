@@ -26,6 +26,7 @@ public final class Schemas {
 
   private final SchemaCache cache;
   private final BackgroundQueue scanQueue;
+  private final PropertyIndexBuilder indexBuilder;
 
   /** {@code metadata} is the store of the control loop. */
   public Schemas(Node node, MetadataStore metadata, BackgroundScheduler scheduler) {
@@ -33,6 +34,7 @@ public final class Schemas {
     scanQueue =
         scheduler.createQueue(
             BackgroundScheduler.Priority.MAINTENANCE, node.getConfig().settings().get(SCAN_RATE));
+    indexBuilder = new PropertyIndexBuilder(scanQueue, node.getPlatform().getMeterRegistry());
   }
 
   /** Returns the layout of the newest accepted schema that the node knows. Thread-safe. */
@@ -51,7 +53,7 @@ public final class Schemas {
     ShardSchemaHandler.install(replicas, cache, mirrors);
     ValidationPage.install(replicas, scanQueue);
     SummaryPage.install(replicas, scanQueue);
-    replicas.addListener(new PropertyIndexBuilder(scanQueue));
+    replicas.addListener(indexBuilder);
     SchemaController.install(replicas);
     StrictQueryGate.install(loop, cache);
     loop.getEndpoints()

@@ -212,7 +212,9 @@ public final class LeaderBalancer {
         && replicas.allowsLeadershipRequest()
         && leaderId != Configuration.NO_NODE
         && replica.isCaughtUp(MAX_REQUESTER_LAG_MS)
-        && isPreferred(replica.getShard(), loop.getNodeId(), leaderId);
+        && isPreferred(replica.getShard(), loop.getNodeId(), leaderId)
+        // Only a follower can leave the lookups of an unfinished index to another replica.
+        && replica.getState().getGraph().getPropertyIndexes().isComplete();
   }
 
   private boolean isPreferred(int shard, int candidate, int leader) {

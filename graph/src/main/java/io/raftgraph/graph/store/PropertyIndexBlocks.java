@@ -1,5 +1,6 @@
 package io.raftgraph.graph.store;
 
+import java.util.concurrent.atomic.AtomicLong;
 import io.raftgraph.graph.memory.BlockPool;
 import org.agrona.UnsafeApi;
 
@@ -22,10 +23,18 @@ final class PropertyIndexBlocks {
   private static final int KEY_LENGTH_FIELD = KEY_OFFSET_FIELD + Short.BYTES;
   private static final int SLOT_BYTES = KEY_LENGTH_FIELD + Short.BYTES;
 
+  /** The allocated blocks of the process. */
+  private static final AtomicLong BLOCK_COUNT = new AtomicLong();
+
   private PropertyIndexBlocks() {}
+
+  static long getAllocatedBytes() {
+    return BLOCK_COUNT.get() * BLOCK_BYTES;
+  }
 
   static long allocateBlock() {
     long block = BlockPool.SHARED.allocateBlock(BLOCK_BYTES);
+    BLOCK_COUNT.incrementAndGet();
     UnsafeApi.putInt(block, 0);
     UnsafeApi.putInt(block + KEYS_OFFSET_FIELD, BLOCK_BYTES);
     return block;
@@ -33,6 +42,7 @@ final class PropertyIndexBlocks {
 
   static void freeBlock(long block) {
     BlockPool.SHARED.freeBlock(block, BLOCK_BYTES);
+    BLOCK_COUNT.decrementAndGet();
   }
 
   static int getEntryCount(long block) {

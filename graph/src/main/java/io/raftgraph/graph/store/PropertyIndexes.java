@@ -65,6 +65,11 @@ public final class PropertyIndexes {
     return streamIndexes().allMatch(PropertyIndex::isComplete);
   }
 
+  /** Returns the native memory of the indexes of all stores. Thread-safe. */
+  public static long getProcessMemoryBytes() {
+    return PropertyIndexBlocks.getAllocatedBytes();
+  }
+
   public long getMemoryBytes() {
     return streamIndexes().mapToLong(PropertyIndex::getMemoryBytes).sum();
   }

@@ -128,6 +128,26 @@ final class PropertyIndexTest {
   }
 
   @Test
+  void lookupsAvoidARestartedNodeUntilItHasRebuiltItsIndexes() {
+    cluster = new BlockingCluster(6, Map.of("schema.scan.rate", "8KiB"));
+    declareIndexes("'email'");
+    putAccounts(3000);
+    IntStream.range(0, SHARD_COUNT).forEach(this::requestCheckpoint);
+    cluster.runFor(Duration.ofSeconds(5));
+    cluster.crashNode(1, Duration.ofSeconds(3));
+    cluster.runFor(Duration.ofSeconds(6));
+
+    for (int second = 0; second < 20; second++) {
+      assertExaminesOnlyMatches("{'property': 'email', 'starts_with': 'user12'}", 111);
+      cluster.runFor(Duration.ofSeconds(1));
+    }
+
+    assertThat(listIndexes()).anyMatch(indexes -> !indexes.isComplete());
+    cluster.runUntil(
+        () -> IntStream.range(0, SHARD_COUNT).anyMatch(shard -> cluster.findLeader(shard).orElse(0) == 1));
+  }
+
+  @Test
   void vertexWhoseValueChangesBetweenPagesIsReturnedOnce() {
     cluster = new BlockingCluster(3, Map.of());
     putAccounts(200);
