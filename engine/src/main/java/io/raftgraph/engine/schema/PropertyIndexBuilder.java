@@ -1,8 +1,7 @@
 package io.raftgraph.engine.schema;
 
-import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Gauge;
-import java.util.concurrent.ConcurrentHashMap;
+import io.micrometer.core.instrument.MeterRegistry;
 import io.raftgraph.engine.background.BackgroundQueue;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.ReplicaListener;
@@ -10,11 +9,13 @@ import io.raftgraph.engine.shard.TaskGuard;
 import io.raftgraph.graph.schema.ShardSchema;
 import io.raftgraph.graph.store.PropertyIndexes;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Builds the property indexes of a node's replicas, each on its loop, in slices that a background queue paces. A
- * build starts when a replica gets a new state or a new schema. Writes go on between the slices.
+ * Builds the property indexes of a node's replicas, each on its loop, in slices that a background
+ * queue paces. A build starts when a replica gets a new state or a new schema. Writes go on between
+ * the slices.
  */
 final class PropertyIndexBuilder implements ReplicaListener {
   private static final int SLICE_BYTES = 16 << 10;
@@ -29,8 +30,10 @@ final class PropertyIndexBuilder implements ReplicaListener {
 
   PropertyIndexBuilder(BackgroundQueue queue, MeterRegistry registry) {
     this.queue = queue;
-    Gauge.builder("raftgraph.property.index.building.replicas", buildingReplicas::size).register(registry);
-    Gauge.builder("raftgraph.property.index.memory.bytes", PropertyIndexes::getProcessMemoryBytes).register(registry);
+    Gauge.builder("raftgraph.property.index.building.replicas", buildingReplicas::size)
+        .register(registry);
+    Gauge.builder("raftgraph.property.index.memory.bytes", PropertyIndexes::getProcessMemoryBytes)
+        .register(registry);
   }
 
   @Override

@@ -1,7 +1,7 @@
 package io.raftgraph.graph.store;
 
-import java.util.concurrent.atomic.AtomicLong;
 import io.raftgraph.graph.memory.BlockPool;
+import java.util.concurrent.atomic.AtomicLong;
 import org.agrona.UnsafeApi;
 
 /**

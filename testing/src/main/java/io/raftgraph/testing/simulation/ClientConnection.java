@@ -35,6 +35,8 @@ import io.raftgraph.protocol.v1.RoutingRequest;
 import io.raftgraph.protocol.v1.RoutingResponse;
 import io.raftgraph.protocol.v1.SafeToStopRequest;
 import io.raftgraph.protocol.v1.SafeToStopResponse;
+import io.raftgraph.protocol.v1.ScanVerticesRequest;
+import io.raftgraph.protocol.v1.ScanVerticesResponse;
 import io.raftgraph.protocol.v1.TraverseRequest;
 import io.raftgraph.protocol.v1.TraverseResponse;
 import io.raftgraph.protocol.v1.UpdateRetentionRequest;
@@ -200,6 +202,7 @@ final class ClientConnection extends ScheduledRequest implements RequestContext 
           case GetRequest _ -> GetResponse.parser();
           case TraverseRequest _ -> TraverseResponse.parser();
           case FindPathsRequest _ -> FindPathsResponse.parser();
+          case ScanVerticesRequest _ -> ScanVerticesResponse.parser();
           case VerifyEdgesRequest _ -> VerifyEdgesResponse.parser();
           case VerifyReplicasRequest _ -> VerifyReplicasResponse.parser();
           case JoinGroupRequest _ -> JoinGroupResponse.parser();

@@ -46,6 +46,8 @@ final class LookupSimulation {
   static void runSeed(long seed, Coverage coverage) {
     Scheduler scheduler = new Scheduler(new SplittableRandom(seed));
     Profile profile = Profile.draw(scheduler);
+    // At the lowest rate, a build outlasts many lookups and faults.
+    profile.settings().put("schema.scan.rate", scheduler.drawElement(List.of("16KiB", "64MiB")));
     try (SimulatedCluster cluster = new SimulatedCluster(scheduler, profile, coverage)) {
       cluster.logEvent(profile.toString());
       new LookupSimulation(cluster).runAndCheck();
@@ -68,6 +70,9 @@ final class LookupSimulation {
     faults.awaitLongPauses();
     Convergence.awaitConvergence(cluster, new Clients(cluster), List::of);
     Convergence.checkInternalErrors(cluster);
+    if (lookups.isEmpty()) {
+      throw new AssertionError("no lookup was completed, so the run checks nothing");
+    }
     for (int shard = 0; shard < acknowledgedSequences.length; shard++) {
       LookupChecker.checkLookups(lookups, shard, cluster.observer.getChangesByShard().get(shard));
     }

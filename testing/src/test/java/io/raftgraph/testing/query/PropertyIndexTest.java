@@ -144,7 +144,9 @@ final class PropertyIndexTest {
 
     assertThat(listIndexes()).anyMatch(indexes -> !indexes.isComplete());
     cluster.runUntil(
-        () -> IntStream.range(0, SHARD_COUNT).anyMatch(shard -> cluster.findLeader(shard).orElse(0) == 1));
+        () ->
+            IntStream.range(0, SHARD_COUNT)
+                .anyMatch(shard -> cluster.findLeader(shard).orElse(0) == 1));
   }
 
   @Test
