@@ -28,7 +28,7 @@ final class Simulation implements AutoCloseable {
   final Clients clients;
   final FaultInjector faults;
 
-  private final Consumers consumers;
+  final Consumers consumers;
   private final IndexOperator indexOperator;
 
   /** Starts the cluster, its clients and its consumers. */

@@ -257,6 +257,8 @@ class StatementCompilerTest {
     assertThat(
             Stream.of(System.getProperty("java.class.path").split(":"))
                 .filter(entry -> entry.contains("/org/neo4j/"))
+                // The driver, which the benchmarks use, is under the Apache licence too.
+                .filter(entry -> !entry.matches(".*/org/neo4j/(driver|bolt)/.*"))
                 .map(entry -> entry.replaceAll(".*/|-[0-9.]+jar", "")))
         .containsExactlyInAnyOrder("cypher-v5-antlr-parser", "cypher-antlr-common");
   }

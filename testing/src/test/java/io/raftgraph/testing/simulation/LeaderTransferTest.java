@@ -118,6 +118,8 @@ class LeaderTransferTest {
     try (Simulation simulation = new Simulation(scheduler, profile, new Coverage())) {
       SimulatedCluster cluster = simulation.cluster;
       Machine machine = cluster.getMachine(2);
+      // A shard is also at risk while a replica lacks the file of a consumer's new snapshot.
+      simulation.consumers.stopDisruptions();
       scheduler.runFor(SECOND_NS);
       cluster.getOtherMachines(machine).forEach(other -> other.process.isBusy = true);
       machine.isWarmingUp = true;

@@ -22,6 +22,9 @@ class LogDamageTest {
 
   @BeforeEach
   void electDamagedLeader() {
+    // A consumer's new snapshot would make every replica write a checkpoint, and purge its WAL.
+    shard.simulation.consumers.stopDisruptions();
+    shard.scheduler.runFor(SECOND_NS);
     formerLeader = shard.findLeader();
     damagedLeader = shard.cluster.getOtherMachines(formerLeader).getFirst();
     Machine laggingFollower = shard.cluster.getOtherMachines(formerLeader).getLast();
