@@ -150,18 +150,28 @@ public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
   private static ConnectionLimiter create(
       int descriptorDivisor, ToIntFunction<Channel> requestCounter) {
     long heapBytes = Runtime.getRuntime().maxMemory();
-    // Read for each connection, because prlimit can change it.
-    LongSupplier descriptorLimit =
-        ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
-            ? system::getMaxFileDescriptorCount
-            : () -> Long.MAX_VALUE;
+    LongSupplier availableDescriptors = createDescriptorBudget();
     return new ConnectionLimiter(
         () ->
             Math.min(
-                Long.divideUnsigned(descriptorLimit.getAsLong(), descriptorDivisor),
+                availableDescriptors.getAsLong() / descriptorDivisor,
                 heapBytes / HEAP_BYTES_PER_CONNECTION),
         Math.max(MIN_UNAUTHENTICATED_BYTES, heapBytes / UNAUTHENTICATED_HEAP_DIVISOR),
         requestCounter);
+  }
+
+  /** Supplies the descriptor limit, less the libraries and data files that are open by now. */
+  private static LongSupplier createDescriptorBudget() {
+    if (!(ManagementFactory.getOperatingSystemMXBean()
+        instanceof UnixOperatingSystemMXBean system)) {
+      return () -> Long.MAX_VALUE;
+    }
+    long openCount = system.getOpenFileDescriptorCount();
+    return () -> {
+      // Read for each connection, because prlimit can change it. It is negative if unlimited.
+      long limit = system.getMaxFileDescriptorCount();
+      return limit < 0 ? Long.MAX_VALUE : Math.max(limit - openCount, limit / 4);
+    };
   }
 
   private synchronized boolean admitConnection(Channel channel) {

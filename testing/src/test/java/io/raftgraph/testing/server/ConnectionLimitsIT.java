@@ -87,7 +87,7 @@ class ConnectionLimitsIT {
           .until(() -> cluster.sendPost(1, "/v1/write", write).statusCode() == 200);
       cluster.runCommand("verify").requireSuccess();
       assertThat(Files.readString(cluster.getLauncher().getLogFile(1)))
-          .contains("its limit of 128 connections")
+          .containsPattern(node.grpcAddress() + " has reached its limit of \\d+ connections")
           .doesNotContain("Too many open files");
     } finally {
       for (Socket socket : sockets) {

@@ -128,7 +128,10 @@ class ShutdownIT {
       int callCount, int edgeCount, int valueLength, int windowBytes, @TempDir Path directory)
       throws Exception {
     // This client does not retry, so a slow machine must not make the node shed its burst.
-    try (TestCluster cluster = TestCluster.start(directory, options -> options.setNodeCount(1).putSetting("admission.target_delay", "1s"));
+    try (TestCluster cluster =
+            TestCluster.start(
+                directory,
+                options -> options.setNodeCount(1).putSetting("admission.target_delay", "1s"));
         ServerSocket proxy = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
         Socket nodeSocket = new Socket()) {
       writeEdges(cluster, edgeCount, valueLength);
