@@ -95,6 +95,7 @@ Every figure below is from its entry, which has the machine, the load and the no
 | [list-head-cache](list-head-cache.md) | Should the newest neighbors of a list be cached? | Yes, in lock-free ring buffers | 8% of the loops' CPU |
 | [compiled-filters](compiled-filters.md) | How do filters get cheaper? | A flat program that runs on the stored bytes | A filter adds 10 to 17% to a check's reads, instead of 41 to 46% |
 | [vertex-filters](vertex-filters.md) | Why do vertex filters cost so much? | Cache rows, claim once per shard, and learn the number of candidates | 14 to 20% of a `production` check, by the first two |
+| [property-indexes](property-indexes.md) | How does a lookup by email avoid a scan? | A per-replica index in memory that selects the next rows of the scan order | From 15.8 s to 1 ms at 10M vertices |
 | [batch-executor](batch-executor.md) | Should one executor run a cycle's traversals together? | No; plans are cached with their windows as parameters | None: it would save at most 7 of 147 µs |
 | [cypher-front-end](cypher-front-end.md) | How does Cypher run, and batch its subqueries? | Blocking code for virtual threads; rows carry their outer row's index | Two hops take 2 calls instead of 11 |
 | [cypher-on-the-cluster](cypher-on-the-cluster.md) | How does Cypher read, commit, and yield to risk checks? | Probes with growing limits; commits in phases; long statements take turns on an eighth of the cores | With 12 runaways, check p99 5 to 9 ms instead of 45 to 61 |
