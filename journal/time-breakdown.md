@@ -69,9 +69,18 @@ What stands in the way now:
 
 - **Machines mostly wait.** A typical index read runs for 0.04 ms, and waits 21 ms for its quorum round and 12 ms for a lagging shard. Loops wait 0.7 to 1.1 core-seconds per second for their own core while others are idle.
   So the coordination must change before the CPU matters: fewer waits per round trip, and loops that are not bound to a preempted core.
-- **Admission refuses work that the nodes could do**, because its fixed target is below this network's normal latency ([admission](admission.md#the-default-target)).
+- **Admission refuses work that the nodes could do**, because its fixed target is below this network's normal latency ([admission](admission.md)).
 - **An index node spends about 180 µs per check**, 45% of it on the index. One of them started 1.4 reads again for each answer. A card's payments still come from their shard, through the index node.
 - **A returning index node takes eight times the goal of 30 s.**
+
+## With the new admission, coverage and claim votes
+
+`box` now passes `production` through a rack outage. It cannot show whether that holds where a round trip takes 10 to 20 ms:
+
+1. Does admission still refuse work on idle nodes, and does a check still wait for more than one round trip?
+2. Does an index with `newest` fit, keep up with the load of 600M edges, and restart sooner than in 239 s?
+
+The cluster is that of the last run, so that the figures compare.
 
 ## On `box`
 
