@@ -25,6 +25,10 @@ public final class WriteHistory {
   static final byte REFUSED = -1;
 
   private static final int FORMAT_VERSION = 2;
+
+  /** After a restore or a rebuild, a version is its sequence plus a multiple of this. */
+  private static final long EPOCH_VERSION_COUNT = 1L << 38;
+
   private static final int OUT_HALF = 1;
   private static final int IN_HALF = 1 << 16;
 
@@ -84,7 +88,7 @@ public final class WriteHistory {
 
   public void recordAcknowledgement(int payment, MutationResult result, int tick) {
     acknowledgementTicks[payment] = tick;
-    acknowledgedVersions[payment] = Math.toIntExact(result.getVersion());
+    acknowledgedVersions[payment] = Math.toIntExact(result.getVersion() % EPOCH_VERSION_COUNT);
     acknowledgedOutcomes[payment] = (byte) result.getOutcomeValue();
   }
 
