@@ -14,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,13 +66,14 @@ public final class CutBuilder {
   }
 
   /**
-   * Adds the segment records that follow {@link #getEnd}.
+   * Adds the segment records that follow {@link #getEnd}, and returns their logged times.
    *
    * @throws CorruptFileException if they are damaged or do not continue the log; none is added
    */
-  public void addRecords(int shard, ByteString records) {
+  @CanIgnoreReturnValue
+  public LongStream addRecords(int shard, ByteString records) {
     if (records.isEmpty()) {
-      return;
+      return LongStream.empty();
     }
     String source = "of shard " + shard;
     byte[] array = records.toByteArray();
@@ -101,7 +103,10 @@ public final class CutBuilder {
             .setTimeMs(Math.max(end.getTimeMs(), loggedTimeMs));
         dependencies =
             new EntryDependencies(
-                decoder.wrap(array, cursor.getPayloadOffset(), length), shard, groups.size() - 1);
+                decoder.wrap(array, cursor.getPayloadOffset(), length),
+                shard,
+                groups.size() - 1,
+                next);
       }
       end = next.build();
       entries.add(
@@ -109,6 +114,7 @@ public final class CutBuilder {
               array, cursor.getOffset(), cursor.getEndOffset(), end, loggedTimeMs, dependencies));
     }
     groups.get(shard).pendingEntries.addAll(entries);
+    return entries.stream().mapToLong(PendingEntry::loggedTimeMs).filter(timeMs -> timeMs != 0);
   }
 
   /**

@@ -56,8 +56,7 @@ final class LogRead {
     LogPoint after = request.getAfter();
     ReadArchiveLogResponse.Builder response =
         ReadArchiveLogResponse.newBuilder()
-            .setEnd(
-                LogPoints.fromPosition(end).setNextSequence(replica.getState().getNextSequence()))
+            .setEnd(LogPoints.fromEnd(end, replica.getState()))
             .setConfirmedTimeMs(confirmedTimeMs)
             .setTimeMs(clock.getTimeMs())
             .setFeatureLevel(replica.getState().getFeatureLevel())

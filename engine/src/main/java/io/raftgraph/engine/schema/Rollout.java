@@ -13,6 +13,7 @@ import io.raftgraph.protocol.v1.NodeInfo;
 import io.raftgraph.protocol.v1.SchemaViolation;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -88,6 +89,10 @@ final class Rollout {
   /** Returns whether all shards, and the nodes that answer, have the accepted schema. */
   boolean isEnforced() {
     return isEnforced;
+  }
+
+  int getMaxShardEpoch() {
+    return Arrays.stream(shardEpochs).max().orElseThrow();
   }
 
   BitSet findStalledShards() {

@@ -7,7 +7,6 @@ import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.shard.Waiter;
 import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.engine.wire.SystemKeys;
-import io.raftgraph.graph.schema.CompiledSchema;
 import io.raftgraph.graph.schema.SchemaState;
 import io.raftgraph.graph.state.SystemValue;
 import io.raftgraph.protocol.v1.SchemaViolation;
@@ -94,8 +93,8 @@ final class SchemaController implements EntryListener {
 
   private void decideCandidate(Replica leader, List<SchemaViolation> found) {
     if (found.isEmpty()) {
-      CompiledSchema candidate = Objects.requireNonNull(state.candidate());
-      replaceState(leader, state.acceptSchema(candidate, state.getEpoch()));
+      replaceState(
+          leader, state.acceptCandidate(Objects.requireNonNull(rollout).getMaxShardEpoch()));
     } else {
       violations = found;
       violatedRevision = state.revision();

@@ -9,13 +9,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param value null if {@code key} is removed
  */
-record SystemValueUpdate(String key, long version, @Nullable SystemValue value) {
+public record SystemValueUpdate(String key, long version, @Nullable SystemValue value) {
   static SystemValueUpdate of(String key, long version, byte @Nullable [] bytes) {
     return new SystemValueUpdate(
         key, version, bytes == null ? null : new SystemValue(bytes, version));
   }
 
-  static SystemValueUpdate decode(WireReader input) {
+  public static SystemValueUpdate decode(WireReader input) {
     return of(
         input.readString(), input.readVarint(), input.readBoolean() ? input.readBytes() : null);
   }

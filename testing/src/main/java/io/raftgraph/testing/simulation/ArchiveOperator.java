@@ -10,6 +10,7 @@ import io.raftgraph.bulk.archive.store.ObjectStore;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
+import io.raftgraph.protocol.v1.ReadArchiveLogRequest;
 import io.raftgraph.storage.simulation.SimulatedCrashError;
 import io.raftgraph.storage.simulation.SimulatedFileSystem;
 import java.util.ArrayList;
@@ -29,6 +30,9 @@ final class ArchiveOperator implements NodeCaller {
   final SimulatedFileSystem disk = new SimulatedFileSystem();
   final ObjectStore store = new DirectoryStore(disk, "archive");
   final List<String> gapCauses = new ArrayList<>();
+
+  /** The group whose log reads fail, or -1. */
+  int unreachableShard = -1;
 
   private final SimulatedCluster cluster;
   private final Archiver.Options options;
@@ -91,6 +95,10 @@ final class ArchiveOperator implements NodeCaller {
   @Override
   @SuppressWarnings("unchecked") // ClientConnection parses the response type of the request.
   public <Q, R> R callNode(String address, MethodDescriptor<Q, R> method, Q request) {
+    if (request instanceof ReadArchiveLogRequest read
+        && read.getSource().getShard() == unreachableShard) {
+      throw new RaftGraphException(ErrorCode.UNAVAILABLE, "the shard is unreachable");
+    }
     SimulatedProcess process =
         cluster.getMachines().stream()
             .filter(

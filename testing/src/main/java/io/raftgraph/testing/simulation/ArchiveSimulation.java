@@ -3,6 +3,7 @@ package io.raftgraph.testing.simulation;
 import static java.util.Objects.requireNonNull;
 
 import io.raftgraph.bulk.archive.Archive;
+import io.raftgraph.bulk.archive.RepeatedTimes;
 import io.raftgraph.bulk.archive.backup.Archiver;
 import io.raftgraph.bulk.archive.restore.RestorePoint;
 import io.raftgraph.bulk.archive.restore.Restorer;
@@ -179,11 +180,15 @@ final class ArchiveSimulation {
     Archive archive = Archive.open(operator.store);
     RestorePoint.TimeRange range = scheduler.drawElement(ranges);
     boolean isExact = range.earliestMs() < range.getLatestMs() && scheduler.drawChance(0.7);
+    long timeMs =
+        isExact ? scheduler.getRandom().nextLong(range.earliestMs(), range.getLatestMs()) : 0;
+    if (cluster.hasReadWrongClock) {
+      isExact &=
+          ranges.stream()
+              .allMatch(other -> new RepeatedTimes(other.last()).findPeriod(timeMs).isEmpty());
+    }
     RestorePoint point =
-        isExact
-            ? RestorePoint.findAt(
-                archive, scheduler.getRandom().nextLong(range.earliestMs(), range.getLatestMs()))
-            : RestorePoint.findLatest(archive);
+        isExact ? RestorePoint.findAt(archive, timeMs) : RestorePoint.findLatest(archive);
     checker.checkPoint(point, isExact);
     cluster.coverage.increment(isExact ? "archive.points_in_time" : "archive.latest_points");
     return Optional.of(point);

@@ -47,7 +47,7 @@ final class RestoreOperator {
     standby = new Standby(store, createRestorer());
   }
 
-  private Restorer createRestorer() {
+  Restorer createRestorer() {
     return new Restorer(
         new AreaCaller(this::getArea),
         map,

@@ -14,7 +14,7 @@ public final class SchemaSamples {
 
   public static void addTo(Samples samples) {
     SchemaState state =
-        new SchemaState(201, 202, CompiledSchema.EMPTY, new CompiledSchema(Samples.SCHEMA), 203);
+        new SchemaState(201, 202, CompiledSchema.EMPTY, new CompiledSchema(Samples.SCHEMA), 203, 6);
     samples.add("SchemaState", state::encode);
     samples.add("SchemaState without a candidate", SchemaState.INITIAL::encode);
     samples.add("ShardSchema", new ShardSchema(state, true, "violation").encode());

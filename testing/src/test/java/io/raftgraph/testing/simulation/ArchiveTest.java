@@ -4,26 +4,59 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.raftgraph.bulk.BulkException;
 import io.raftgraph.bulk.archive.Archive;
 import io.raftgraph.bulk.archive.ArchiveFormat;
 import io.raftgraph.bulk.archive.backup.Archiver;
+import io.raftgraph.bulk.archive.restore.AreaCaller;
 import io.raftgraph.bulk.archive.restore.RestorePoint;
+import io.raftgraph.bulk.archive.restore.Restorer;
+import io.raftgraph.client.Elements;
 import io.raftgraph.client.Mutations;
+import io.raftgraph.engine.Engine;
+import io.raftgraph.engine.archive.RestoreArea;
 import io.raftgraph.engine.archive.proto.Increment;
+import io.raftgraph.engine.runtime.Settings;
+import io.raftgraph.engine.stream.fetch.SnapshotRows;
+import io.raftgraph.engine.wire.SystemKeys;
+import io.raftgraph.graph.schema.SchemaState;
+import io.raftgraph.graph.state.ShardState;
+import io.raftgraph.graph.state.SystemValue;
+import io.raftgraph.graph.store.RowCursor;
+import io.raftgraph.graph.store.Slice;
+import io.raftgraph.protocol.v1.ApplySchemaRequest;
+import io.raftgraph.protocol.v1.ApplySchemaResponse;
+import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.protocol.v1.DeleteVertex;
 import io.raftgraph.protocol.v1.Mutation;
+import io.raftgraph.protocol.v1.NodeInfo;
 import io.raftgraph.protocol.v1.RecoveryPlan;
+import io.raftgraph.protocol.v1.Schema;
+import io.raftgraph.protocol.v1.SnapshotRow;
 import io.raftgraph.protocol.v1.VertexId;
+import io.raftgraph.protocol.v1.VertexSchema;
+import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.protocol.wire.WireWriter;
+import io.raftgraph.storage.simulation.SimulatedFileSystem;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ArchiveTest {
   private static final Duration RETENTION = Duration.ofSeconds(6);
   private static final Duration SNAPSHOT_INTERVAL = Duration.ofSeconds(3);
   private static final Archiver.Options OPTIONS =
       new Archiver.Options(RETENTION, SNAPSHOT_INTERVAL, 1 << 30);
+  private static final Schema TYPED_SCHEMA =
+      Schema.newBuilder()
+          .putVertices(
+              "account", VertexSchema.newBuilder().putProperties("risk", "integer").build())
+          .build();
 
   @Test
   void erasedValueLeavesTheArchiveAfterTheRetentionAndOneSnapshotInterval() {
@@ -108,8 +141,125 @@ class ArchiveTest {
 
       assertThat(operator.gapCauses).singleElement().asString().contains("force-leader");
       RestorePoint point = RestorePoint.findLatest(Archive.open(operator.store));
-      assertThat(point.getNextEpoch()).isEqualTo(plan.getEpoch() + 1);
       assertThat(standby.getCompleteTimeMs()).isEqualTo(point.timeMs());
+      assertThat(
+              standby
+                  .createRestorer()
+                  .restoreFiles(Archive.open(operator.store), point, Restorer.Mode.PROMOTION)
+                  .getRestoreEpoch())
+          .isEqualTo(plan.getEpoch() + 1);
+    }
+  }
+
+  @Test
+  void restoreToATimeBeforeARebuildDoesNotReuseItsEpoch() {
+    try (BlockingCluster cluster = new BlockingCluster(3, Map.of())) {
+      ArchiveOperator operator = new ArchiveOperator(cluster.cluster, OPTIONS);
+      catchUp(cluster, operator);
+      catchUp(cluster, operator);
+      long beforeRebuildMs = RestorePoint.findLatest(Archive.open(operator.store)).timeMs();
+      cluster.crashNode(2, Duration.ofHours(1));
+      cluster.crashNode(3, Duration.ofHours(1));
+      RecoveryPlan plan = cluster.forceLeader(1);
+      cluster.wipeNodes(2, 3);
+      catchUp(cluster, operator);
+
+      Archive archive = Archive.open(operator.store);
+      ClusterMap map =
+          new RestoreOperator(cluster.cluster, operator.store, 3, 3)
+              .createRestorer()
+              .restoreFiles(
+                  archive, RestorePoint.findAt(archive, beforeRebuildMs), Restorer.Mode.RESTORE);
+
+      assertThat(map.getRestoreEpoch()).isGreaterThan(plan.getEpoch());
+    }
+  }
+
+  @Test
+  void cutLacksAValidatedSchemaUntilItHasTheCorrectionOfTheData() {
+    try (BlockingCluster cluster = new BlockingCluster(5, Map.of())) {
+      ArchiveOperator operator = new ArchiveOperator(cluster.cluster, OPTIONS);
+      putRisk(cluster, "high");
+      catchUp(cluster, operator);
+      putRisk(cluster, 1);
+      applySchema(cluster, TYPED_SCHEMA);
+
+      operator.unreachableShard = 0;
+      operator.runSteps();
+      assertLatestState(operator, Schema.getDefaultInstance(), "high");
+
+      operator.unreachableShard = -1;
+      catchUp(cluster, operator);
+      assertLatestState(operator, TYPED_SCHEMA, 1L);
+    }
+  }
+
+  @Test
+  void cutLacksAWriteUntilItHasTheSchemaThatPermitsIt() {
+    try (BlockingCluster cluster = new BlockingCluster(6, Map.of())) {
+      ArchiveOperator operator = new ArchiveOperator(cluster.cluster, OPTIONS);
+      putRisk(cluster, 1);
+      applySchema(cluster, TYPED_SCHEMA);
+      catchUp(cluster, operator);
+      operator.stopArchiver(false);
+      applySchema(cluster, Schema.getDefaultInstance());
+      putRisk(cluster, "high");
+
+      operator.unreachableShard = BlockingCluster.SHARD_COUNT;
+      operator.runSteps();
+      assertLatestState(operator, TYPED_SCHEMA, 1L);
+
+      operator.unreachableShard = -1;
+      catchUp(cluster, operator);
+      assertLatestState(operator, Schema.getDefaultInstance(), "high");
+    }
+  }
+
+  /** Most clocks are 10 minutes ahead or behind for 3 minutes. */
+  @ParameterizedTest
+  @CsvSource({"10, true", "10, false", "-10, true", "-10, false"})
+  void restoreAfterAnErrorOfClusterTimeIsExactOrRefused(int errorMinutes, boolean isFollowing) {
+    try (BlockingCluster cluster = new BlockingCluster(7, Map.of())) {
+      ArchiveOperator operator =
+          new ArchiveOperator(
+              cluster.cluster,
+              new Archiver.Options(Duration.ofDays(1), Duration.ofDays(1), 1 << 30));
+      catchUp(cluster, operator);
+      Map<Long, Long> sequencesByTimeMs = new TreeMap<>();
+      for (int minute = 0; minute < 20; minute++) {
+        boolean isWrong = minute >= 2 && minute < 5;
+        for (int nodeId = 1; nodeId <= BlockingCluster.NODE_COUNT; nodeId++) {
+          cluster.setClockError(nodeId, Duration.ofMinutes(isWrong ? errorMinutes : 0));
+        }
+        cluster.runFor(Duration.ofSeconds(70));
+        putRisk(cluster, minute);
+        cluster.runFor(Duration.ofSeconds(1));
+        if (!isWrong) {
+          sequencesByTimeMs.put(cluster.getTrueTimeMs(), cluster.getChanges(0).size() + 1L);
+        }
+        if (isFollowing || minute >= 7) {
+          operator.runSteps();
+        }
+      }
+      catchUp(cluster, operator);
+
+      Archive archive = Archive.open(operator.store);
+      int restoredCount = 0;
+      for (Map.Entry<Long, Long> expected : sequencesByTimeMs.entrySet()) {
+        try {
+          assertThat(
+                  RestorePoint.findAt(archive, expected.getKey())
+                      .ends()
+                      .getFirst()
+                      .getNextSequence())
+              .isEqualTo(expected.getValue());
+          restoredCount++;
+        } catch (BulkException e) {
+          assertThat(e).hasMessageContaining("cluster time went back");
+        }
+      }
+      // Only the 10 minutes that cluster time has passed twice, and the outage, may be refused.
+      assertThat(restoredCount).isGreaterThanOrEqualTo(isFollowing ? 8 : 5);
     }
   }
 
@@ -124,6 +274,52 @@ class ArchiveTest {
           .isPositive();
       assertThat(Convergence.sumCounters(cluster.cluster, "raftgraph.repair.leader.sent.bytes"))
           .isZero();
+    }
+  }
+
+  private static void putRisk(BlockingCluster cluster, Object risk) {
+    cluster.write(
+        List.of(
+            Mutations.putVertex(BlockingCluster.findVertex("account", 0), Map.of("risk", risk))));
+  }
+
+  private static void applySchema(BlockingCluster cluster, Schema schema) {
+    var _ =
+        cluster.call(
+            ApplySchemaRequest.newBuilder().setSchema(schema).build(),
+            ApplySchemaResponse.parser());
+  }
+
+  /** Stages the end of the archive, and checks its schema and the only vertex of shard 0. */
+  private static void assertLatestState(ArchiveOperator operator, Schema schema, Object risk) {
+    int shardCount = BlockingCluster.SHARD_COUNT;
+    Archive archive = Archive.open(operator.store);
+    Random random = new Random(1);
+    ClusterMap map =
+        Restorer.createMap(List.of(NodeInfo.newBuilder().setId(1).build()), shardCount, 1, random);
+    try (RestoreArea area =
+        new RestoreArea(
+            new SimulatedFileSystem(), new Settings(Map.of(), Engine.SETTINGS), Runnable::run)) {
+      new Restorer(new AreaCaller(_ -> area), map, _ -> "node", ArchiveOperator.TASKS, random)
+          .stageFiles(archive, RestorePoint.findLatest(archive), Restorer.Mode.RESTORE);
+      try (ShardState metadata = area.loadState(shardCount, shardCount);
+          ShardState shard = area.loadState(0, shardCount)) {
+        SystemValue value = metadata.getSystemValue(SystemKeys.SCHEMA_STATE);
+        SchemaState state =
+            value == null ? SchemaState.INITIAL : SchemaState.decode(new WireReader(value.bytes()));
+        assertThat(state.accepted().getMessage()).isEqualTo(schema);
+        RowCursor row = new RowCursor(shard.getGraph(), new byte[0]);
+        assertThat(row.next()).isTrue();
+        WireWriter output = new WireWriter();
+        SnapshotRows.writeFields(row, output);
+        assertThat(
+                Elements.toMap(
+                    Slice.of(output.toByteArray())
+                        .parseMessage(SnapshotRow.parser())
+                        .getAfter()
+                        .getPropertiesList()))
+            .isEqualTo(Map.of("risk", risk));
+      }
     }
   }
 

@@ -3,6 +3,7 @@ package io.raftgraph.bulk.archive.backup;
 import io.raftgraph.bulk.BulkException;
 import io.raftgraph.bulk.archive.ChainReader;
 import io.raftgraph.bulk.archive.CutBuilder;
+import io.raftgraph.bulk.archive.RepeatedTimes;
 import io.raftgraph.bulk.archive.TaskRunner;
 import io.raftgraph.engine.archive.proto.Chain;
 import io.raftgraph.engine.archive.proto.Increment;
@@ -50,6 +51,7 @@ final class LogFollower {
     final Set<String> failedAddresses = new HashSet<>();
 
     long completeTimeMs;
+    long lastLoggedTimeMs;
     boolean hasConfirmedCut;
     long lastReadRound;
 
@@ -77,6 +79,7 @@ final class LogFollower {
   private final Chain chain;
   private final CutBuilder cut;
   private final List<Group> groups;
+  private final RepeatedTimes repeatedTimes;
 
   private volatile Increment lastIncrement;
   private @Nullable Increment unconfirmedIncrement;
@@ -94,7 +97,13 @@ final class LogFollower {
     featureLevel = last.getFeatureLevel();
     cut = new CutBuilder(ChainReader.listEnds(last));
     groups = Stream.generate(Group::new).limit(last.getRangesCount()).toList();
-    groups.forEach(group -> group.completeTimeMs = last.getCompleteTimeMs());
+    repeatedTimes = new RepeatedTimes(last);
+    for (int shard = 0; shard < groups.size(); shard++) {
+      groups.get(shard).completeTimeMs = last.getCompleteTimeMs();
+      // The log's highest time may be a wrong one from before the chain.
+      groups.get(shard).lastLoggedTimeMs =
+          Math.min(cut.getCut(shard).getTimeMs(), ChainReader.getTimeMs(last));
+    }
   }
 
   Chain getChain() {
@@ -174,8 +183,19 @@ final class LogFollower {
   }
 
   private void addResponse(int shard, ReadArchiveLogResponse response) {
+    Group group = groups.get(shard);
     try {
-      cut.addRecords(shard, response.getRecords());
+      for (long timeMs : cut.addRecords(shard, response.getRecords()).toArray()) {
+        if (RepeatedTimes.isBackwardStep(group.lastLoggedTimeMs, timeMs)) {
+          // The step was at any time since the group was last complete.
+          repeatedTimes.addPeriod(
+              group.lastLoggedTimeMs,
+              timeMs,
+              group.completeTimeMs > 0 ? group.completeTimeMs : chain.getStartTimeMs(),
+              response.getTimeMs());
+        }
+        group.lastLoggedTimeMs = timeMs;
+      }
     } catch (CorruptFileException e) {
       throw new GapException("the log of shard " + shard + " was replaced: " + e.getMessage());
     } catch (MalformedDataException e) {
@@ -184,7 +204,6 @@ final class LogFollower {
               .formatted(shard, e.getMessage()));
     }
     featureLevel = Math.max(featureLevel, response.getFeatureLevel());
-    Group group = groups.get(shard);
     boolean isConfirmed = response.getConfirmedTimeMs() > 0;
     if (isConfirmed) {
       long index = response.getEnd().getIndex();
@@ -218,6 +237,10 @@ final class LogFollower {
 
   /** {@code readTimeMs} bounds the time of an entry whose leader's clock was ahead. */
   private void prepareIncrement(long readTimeMs) {
+    long previousTimeMs = ChainReader.getTimeMs(lastIncrement);
+    if (RepeatedTimes.isBackwardStep(previousTimeMs, readTimeMs)) {
+      repeatedTimes.addPeriod(previousTimeMs, readTimeMs);
+    }
     long latestTimeMs = cut.advanceCut(Long.MAX_VALUE);
     long completeTimeMs = Long.MAX_VALUE;
     for (int shard = 0; shard < groups.size(); shard++) {
@@ -241,6 +264,7 @@ final class LogFollower {
                   Math.min(readTimeMs, Math.max(latestTimeMs, lastIncrement.getLatestTimeMs())))
               .setFeatureLevel(featureLevel)
               .addAllRanges(ranges)
+              .addAllRepeatedPeriods(repeatedTimes.listPeriods())
               .build();
     }
   }

@@ -3,6 +3,7 @@ package io.raftgraph.bulk.archive.backup;
 import io.raftgraph.bulk.archive.Archive;
 import io.raftgraph.bulk.archive.ArchiveFormat;
 import io.raftgraph.bulk.archive.ChainReader;
+import io.raftgraph.bulk.archive.RepeatedTimes;
 import io.raftgraph.bulk.archive.store.ObjectStore;
 import io.raftgraph.engine.archive.proto.ArchivedSnapshot;
 import io.raftgraph.engine.archive.proto.Chain;
@@ -55,10 +56,15 @@ final class Pruner {
   }
 
   private void trimChain(ChainReader chain, Increment last, long horizonMs) {
+    long uniqueTimeMs =
+        new RepeatedTimes(last)
+            .findPeriod(horizonMs)
+            .map(period -> period.getStartMs() - 1)
+            .orElse(horizonMs);
     Optional<Increment> oldest =
         chain
             .searchLast(
-                last.getNumber(), increment -> ChainReader.getTimeMs(increment) <= horizonMs)
+                last.getNumber(), increment -> ChainReader.getTimeMs(increment) <= uniqueTimeMs)
             .filter(chain::isRestorable);
     List<Long> keptIndexes = new ArrayList<>();
     for (int shard = 0; shard < last.getRangesCount(); shard++) {

@@ -4,10 +4,10 @@ import io.raftgraph.bulk.BulkException;
 import io.raftgraph.bulk.archive.Archive;
 import io.raftgraph.bulk.archive.ChainReader;
 import io.raftgraph.bulk.archive.CutBuilder;
+import io.raftgraph.bulk.archive.RepeatedTimes;
 import io.raftgraph.engine.archive.proto.ArchivedSnapshot;
 import io.raftgraph.engine.archive.proto.Increment;
 import io.raftgraph.protocol.v1.LogPoint;
-import io.raftgraph.raft.HistoryEpochs;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,6 +63,9 @@ public record RestorePoint(ChainReader chain, Increment last, List<LogPoint> end
     List<TimeRange> ranges = new ArrayList<>();
     for (ChainReader chain : archive.listChains().reversed()) {
       TimeRange range = findRange(chain).orElse(null);
+      if (range != null) {
+        requireUniqueTime(range.last(), timeMs);
+      }
       if (range != null && range.earliestMs() <= timeMs && timeMs <= range.getLatestMs()) {
         return findInRange(range, timeMs);
       }
@@ -77,6 +80,18 @@ public record RestorePoint(ChainReader chain, Increment last, List<LogPoint> end
                     ranges.stream()
                         .map(TimeRange::toString)
                         .collect(Collectors.joining(", and "))));
+  }
+
+  private static void requireUniqueTime(Increment last, long timeMs) {
+    Increment.Period period = new RepeatedTimes(last).findPeriod(timeMs).orElse(null);
+    if (period != null) {
+      throw new BulkException(
+          "the archive cannot restore %s: cluster time went back, and has passed the times from %s to %s twice; choose an earlier or a later time, or omit --until"
+              .formatted(
+                  Instant.ofEpochMilli(timeMs),
+                  Instant.ofEpochMilli(period.getStartMs()),
+                  Instant.ofEpochMilli(period.getEndMs())));
+    }
   }
 
   static RestorePoint fromIncrement(ChainReader chain, Increment increment) {
@@ -140,11 +155,5 @@ public record RestorePoint(ChainReader chain, Increment last, List<LogPoint> end
   /** Returns the snapshots from which {@code shard} can be restored, oldest first. */
   List<ArchivedSnapshot> listSnapshots(int shard) {
     return chain.listSnapshots(shard, ends.get(shard).getIndex());
-  }
-
-  /** Returns an epoch above those of all archived entries. */
-  public int getNextEpoch() {
-    return 1
-        + ends.stream().mapToInt(end -> HistoryEpochs.getEpoch(end.getTerm())).max().orElseThrow();
   }
 }

@@ -2,6 +2,7 @@ package io.raftgraph.bulk.archive.restore;
 
 import io.raftgraph.bulk.BulkException;
 import io.raftgraph.bulk.archive.Archive;
+import io.raftgraph.bulk.archive.ChainReader;
 import io.raftgraph.bulk.archive.NodeCaller;
 import io.raftgraph.bulk.archive.TaskRunner;
 import io.raftgraph.engine.archive.proto.Chain;
@@ -73,7 +74,8 @@ public final class Restorer {
 
   /** Stages and finishes all files, and returns the map with which the nodes must be founded. */
   public ClusterMap restoreFiles(Archive archive, RestorePoint point, Mode mode) {
-    if (point.getNextEpoch() >= HistoryEpochs.MAX_EPOCH) {
+    int epoch = findNextEpoch(archive);
+    if (epoch >= HistoryEpochs.MAX_EPOCH) {
       throw new BulkException("the archive has used up its history epochs; use 'backup extract'");
     }
     stageFiles(archive, point, mode);
@@ -84,7 +86,18 @@ public final class Restorer {
             .setSuspendsTtls(mode == Mode.PROMOTION)
             .build();
     tasks.runForEach(nodes, nodes.size(), node -> node.finishFiles(request));
-    return map.toBuilder().setRestoreEpoch(point.getNextEpoch()).build();
+    return map.toBuilder().setRestoreEpoch(epoch).build();
+  }
+
+  /** Clients may also hold the versions of the chains after the restored one. */
+  private static int findNextEpoch(Archive archive) {
+    return 1
+        + archive.listChains().stream()
+            .flatMap(chain -> chain.searchLast(chain.findLastNumber(), _ -> true).stream())
+            .flatMap(last -> ChainReader.listEnds(last).stream())
+            .mapToInt(end -> HistoryEpochs.getEpoch(end.getTerm()))
+            .max()
+            .orElseThrow();
   }
 
   /** Changes no node before all objects that the nodes lack are verified. */
