@@ -39,7 +39,7 @@ Every figure below is from its entry, which has the machine, the load and the no
 | [write-path](write-path.md) | How are a write's log record, pending state and outcome stored? | Rings and partitioned tables over the entries' own bytes | 14 to 15 µs per payment without Raft, disk and network; tuning gained 2 to 3 µs |
 | [mirrors](mirrors.md) | How does an edge reach its target's shard? | Pipelined batches from a replicated outbox, in a second commit | Not measured. Overlapping the commits gave a median of 23 instead of 32 ms, and is unsafe |
 | [request-id-reuse](request-id-reuse.md) | How is a reused request id detected across shards? | A claim in a home shard. Its claim in memory was **replaced** by [cheaper-writes](cheaper-writes.md) | Simulated median from 13.6 to 11.0 ms, against a committed claim |
-| [cheaper-writes](cheaper-writes.md) | Can a `production` write cost 100 µs? | Votes on claims in rounds, and polls between cycles | The median from 19 to 7 ms on `box`; the CPU goal is missed |
+| [cheaper-writes](cheaper-writes.md) | Can a `production` write cost 100 µs? | Polls between cycles, and optional votes on claims | With both, the median from 19 to 7 ms on `box`; the CPU goal is missed |
 | [entry-interval](entry-interval.md) | Do fewer, larger entries pay? | A leader keeps its entry open for up to 3 ms. **Off by default** since [leader-claims](leader-claims.md) | 4 to 9% of the CPU; 1.7% in a later run, for 2.6 ms per write |
 | [write-latency](write-latency.md) | What delays a write near saturation? | A connection per loop, output before reads, and a higher priority for the WAL thread | Write p99 from 41 to 23 ms, by the first two |
 | [entry-compression](entry-compression.md) | How does an import write fewer bytes? | The leader compresses bulk entries with zstd. Extended by [packed-entries](packed-entries.md) | From 16.1 to 5.0 GB on disk; no CPU |

@@ -83,7 +83,7 @@ Two bodies with one id must meet before either is proposed, because a new leader
 
 The idea is that of the witnesses in CURP (Park and Ousterhout, NSDI 2019).
 [The write path](../docs/internals/writes.md#starting-before-the-claims-commit) lists the invariants. The price: if both voters lose their memory before the claim reaches a disk, an unanswered
-write has run without a recorded claim until its retry. A write that is in flight when its home shard loses the majority could already go unchecked.
+write has run without a recorded claim until its retry.
 
 **The first version weakened a guarantee.** An independent tester (model) sent pairs of concurrent requests with one id while single nodes failed. With votes, both were refused in 55 of 129,409 pairs;
 release 0.3.0 never did that in 37,463. Each coordinator chose its witness, so a new leader could find one body on each follower, and not know which one the dead leader had granted.
@@ -93,9 +93,18 @@ release 0.3.0 never did that in 37,463. Each coordinator chose its witness, so a
 | The id's hash selects the witness | With a rack down, half of the ids have none |
 | Followers vote when they receive the leader's entry | Unambiguous, but three legs instead of two |
 | The coordinator of a granted claim tells the new leader | It often fails together with the old one |
-| **The leader names the witnesses for a round, and announces the next round only after the last one's claims are committed** | Chosen, and now the only mode. It is Fast Paxos with one fixed fast quorum |
+| **The leader names the witnesses for a round, and announces the next round only after the last one's claims are committed** | Chosen. It is Fast Paxos with one fixed fast quorum |
 
 Rounds also replaced the witness's own submission of a leftover claim, which took the id of a request that the leader had refused. A restarted witness has forgotten its votes, so it first asks for a new round.
+
+**Votes are off by default** (`write.claim_votes`). With rounds they were briefly the only mode. The wrong guess was that their price fell under an existing exception, because a write can go unchecked when its home shard
+loses the majority. But such a write is counted, and needs an outage that its coordinator outlives. After a crash of all nodes, release 0.3.0 has a claim for every saved write;
+[with votes it did not](bugs/saved-write-without-claim.md). The figures of "The timeline of an edge" include the votes unless they say otherwise.
+
+| Way to keep the votes by default | Verdict |
+|---|---|
+| A home shard that may have lost votes fences all shards and searches their outcomes | Its claims would need every shard after each restart of a majority |
+| Voters sync the claim to their WAL before they vote | Not built. It saves two of the four legs but not the sync, and needs a new WAL record |
 
 **The second commit stays.** An acknowledged edge must be visible to a majority of the target's replicas, which takes the same legs with or without their sync. [mirrors.md](mirrors.md) has the unsafe overlap.
 

@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Detects a caller's {@code request_id} that is reused with mutations of other shards. The {@link
- * ClaimHandler} of the id's home shard commits its body hash. The write starts once {@link
- * ClaimVotes} or that commit grant the claim, and its response waits for the commit. A write waits
+ * ClaimHandler} of the id's home shard commits its body hash. The write starts after that commit.
+ * With {@link Writes#CLAIM_VOTES} it may start earlier, and its response waits. A write waits
  * through a failover, and skips the claim only if the home shard has no working majority.
  */
 final class RequestIdClaims implements Topology.Listener {
@@ -57,6 +57,7 @@ final class RequestIdClaims implements Topology.Listener {
 
   private final EngineLoop loop;
   private final ClaimVotes votes;
+  private final boolean requestsVotes;
   private final List<Claim> claimsWithoutTimer = new ArrayList<>();
   private final Counter uncheckedCounter;
   private final Counter revokedCounter;
@@ -67,6 +68,7 @@ final class RequestIdClaims implements Topology.Listener {
   RequestIdClaims(EngineLoop loop) {
     this.loop = loop;
     votes = new ClaimVotes(loop);
+    requestsVotes = loop.getSettings().get(Writes.CLAIM_VOTES);
     uncheckedCounter = loop.getMeterRegistry().counter("raftgraph.write.unchecked.request.ids");
     revokedCounter = loop.getMeterRegistry().counter("raftgraph.write.revoked.claims");
     outages = new Outage[loop.getTopology().getShardCount()];
@@ -109,7 +111,7 @@ final class RequestIdClaims implements Topology.Listener {
             Math.min(PROBE_INTERVAL_NS, timeoutNs / MIN_POLL_COUNT),
             homeShard,
             identity);
-    if (outages[homeShard] == null) {
+    if (requestsVotes && outages[homeShard] == null) {
       claim.ballot = votes.openBallot(homeShard, identity, operation::callShardsEarly);
     }
     claim.pollHomeShard(operation);

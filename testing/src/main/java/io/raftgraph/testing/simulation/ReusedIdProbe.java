@@ -28,7 +28,7 @@ final class ReusedIdProbe {
 
   private final SimulatedCluster cluster;
   private final Scheduler scheduler;
-  private final boolean keepsMajorities;
+  private final boolean mayLoseVotes;
   private int pairCount;
   private int pendingPairCount;
   private boolean isStopped;
@@ -37,12 +37,14 @@ final class ReusedIdProbe {
   private long lastExitNs = Long.MIN_VALUE;
 
   /**
-   * @param keepsMajorities whether only a minority of the machines has faults. Otherwise a process
-   *     that exits may cost the home shard its majority, and so excuses the pairs in progress
+   * @param keepsMajorities whether only a minority of the machines has faults. Otherwise, with
+   *     {@code write.claim_votes}, a process that exits may have held the last vote of a granted
+   *     claim, and so excuses the pairs in progress
    */
   ReusedIdProbe(SimulatedCluster cluster, boolean keepsMajorities) {
     this.cluster = cluster;
-    this.keepsMajorities = keepsMajorities;
+    mayLoseVotes =
+        !keepsMajorities && "true".equals(cluster.profile.settings().get("write.claim_votes"));
     scheduler = cluster.scheduler;
   }
 
@@ -75,7 +77,7 @@ final class ReusedIdProbe {
                             .count())
             .sum();
     if (count > revokedClaimCount
-        && (keepsMajorities || scheduler.getNowNs() > lastExitNs + PAIR_TIMEOUT_NS)) {
+        && (!mayLoseVotes || scheduler.getNowNs() > lastExitNs + PAIR_TIMEOUT_NS)) {
       throw new PromiseViolation("reuse", "another body has committed the id of a granted claim");
     }
     revokedClaimCount = count;
@@ -107,7 +109,7 @@ final class ReusedIdProbe {
 
   /** Counts the events after which the documented check may miss a reuse. */
   private long countExcuses() {
-    return cluster.countUncheckedRequestIds() + (keepsMajorities ? 0 : cluster.exitCount);
+    return cluster.countUncheckedRequestIds() + (mayLoseVotes ? cluster.exitCount : 0);
   }
 
   private final class Pair {

@@ -22,13 +22,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The home shard's leader cannot replicate, but still votes. The deciding shard is healthy. */
 final class ClaimVoteTest {
+  private static final Map<String, String> WITH_VOTES = Map.of("write.claim_votes", "true");
   private static final int HOME_SHARD = 0;
   private static final int WARM_UP_WRITE_COUNT = 60;
   private static final String REQUEST_ID = findRequestIds("pay-").findFirst().orElseThrow();
 
   @Test
   void writeStartsBeforeTheClaimIsCommittedButIsAnsweredAfterwards() {
-    try (BlockingCluster cluster = new BlockingCluster(1, Map.of())) {
+    try (BlockingCluster cluster = new BlockingCluster(1, WITH_VOTES)) {
       int homeNode = cutHomeLeader(cluster);
       int shard = findShardLedElsewhere(cluster, homeNode);
 
@@ -47,7 +48,7 @@ final class ClaimVoteTest {
   @ValueSource(ints = {0, 60_000})
   void idStaysClaimedAfterACrashOfItsLeaderAndCoordinator(int downtimeMs) {
     for (int seed = 1; seed <= 4; seed++) {
-      try (BlockingCluster cluster = new BlockingCluster(seed, Map.of())) {
+      try (BlockingCluster cluster = new BlockingCluster(seed, WITH_VOTES)) {
         int homeNode = cutHomeLeader(cluster);
         int shard = findShardLedElsewhere(cluster, homeNode);
         var _ = cluster.send(homeNode, createRequest(shard, "first"));
@@ -65,7 +66,7 @@ final class ClaimVoteTest {
   @ParameterizedTest
   @ValueSource(strings = {"a", "b", "c", "d", "e", "f"})
   void secondBodyIsRefusedAfterAFailover(String secondLabel) {
-    try (BlockingCluster cluster = new BlockingCluster(1, Map.of())) {
+    try (BlockingCluster cluster = new BlockingCluster(1, WITH_VOTES)) {
       int homeNode = cutHomeLeader(cluster);
       int shard = findShardLedElsewhere(cluster, homeNode);
       int firstWitness = homeNode % BlockingCluster.NODE_COUNT + 1;
@@ -90,7 +91,7 @@ final class ClaimVoteTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 100, 300, 1000, 5000})
   void exactlyOneOfTwoConcurrentRequestsSucceedsDuringAFailover(int crashDelayUs) {
-    try (BlockingCluster cluster = new BlockingCluster(crashDelayUs, Map.of())) {
+    try (BlockingCluster cluster = new BlockingCluster(crashDelayUs, WITH_VOTES)) {
       int homeNode = cutHomeLeader(cluster);
       int firstNode = homeNode % BlockingCluster.NODE_COUNT + 1;
       int secondNode = firstNode % BlockingCluster.NODE_COUNT + 1;
@@ -112,7 +113,7 @@ final class ClaimVoteTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 6})
   void restartedWitnessHoldsNoSecondBodyInTheSameRound(int seed) {
-    try (BlockingCluster cluster = new BlockingCluster(seed, Map.of())) {
+    try (BlockingCluster cluster = new BlockingCluster(seed, WITH_VOTES)) {
       int homeNode = cutHomeLeader(cluster);
       int shard = findShardLedElsewhere(cluster, homeNode);
       var _ = cluster.send(homeNode, createRequest(shard, "first"));
@@ -137,7 +138,7 @@ final class ClaimVoteTest {
 
   @Test
   void deposedLeaderStartsNoWrite() {
-    try (BlockingCluster cluster = new BlockingCluster(1, Map.of())) {
+    try (BlockingCluster cluster = new BlockingCluster(1, WITH_VOTES)) {
       int homeNode = cutHomeLeader(cluster);
       int shard = findShardLedElsewhere(cluster, homeNode);
       cluster.resetConnections(homeNode);
@@ -152,6 +153,59 @@ final class ClaimVoteTest {
       assertReused(cluster, homeNode, createRequest(shard, "second"));
       assertThat(cluster.getChanges(shard)).isEmpty();
     }
+  }
+
+  /** With the default settings, no write is saved while its claim is only in memory. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void idOfASavedWriteStaysClaimedAfterACrashOfAllNodes(int seed) {
+    try (BlockingCluster cluster = new BlockingCluster(seed, Map.of())) {
+      int homeNode = cutHomeLeader(cluster);
+      int shard = findShardLedElsewhere(cluster, homeNode);
+      int otherShard = shard % (BlockingCluster.SHARD_COUNT - 1) + 1;
+      var _ = cluster.send(homeNode, createRequest(shard, "first"));
+      cluster.runFor(Duration.ofMillis(20));
+
+      for (int node = 1; node <= BlockingCluster.NODE_COUNT; node++) {
+        cluster.crashNode(node, Duration.ofSeconds(node == homeNode ? 5 : 0));
+      }
+      cluster.runFor(Duration.ofSeconds(30));
+
+      assertOnlyOneRequestIsApplied(cluster, shard, otherShard);
+    }
+  }
+
+  /** At most one node is down at a time. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void idOfASavedWriteStaysClaimedAfterRestartsOfTheFollowersAndACrashOfTheLeader(int seed) {
+    try (BlockingCluster cluster = new BlockingCluster(seed, Map.of())) {
+      int homeNode = cutHomeLeader(cluster);
+      int shard = findShardLedElsewhere(cluster, homeNode);
+      int otherShard = shard % (BlockingCluster.SHARD_COUNT - 1) + 1;
+      var _ = cluster.send(homeNode, createRequest(shard, "first"));
+      cluster.runFor(Duration.ofMillis(20));
+
+      IntStream.rangeClosed(1, BlockingCluster.NODE_COUNT)
+          .filter(node -> node != homeNode)
+          .forEach(cluster::restartNode);
+      cluster.crashNode(homeNode, Duration.ofSeconds(5));
+      cluster.runFor(Duration.ofSeconds(30));
+
+      assertOnlyOneRequestIsApplied(cluster, shard, otherShard);
+    }
+  }
+
+  /** Sends the second request, and then retries the first. */
+  private static void assertOnlyOneRequestIsApplied(
+      BlockingCluster cluster, int firstShard, int secondShard) {
+    for (WriteRequest request :
+        List.of(createRequest(secondShard, "second"), createRequest(firstShard, "first"))) {
+      cluster.runUntil(cluster.send(1, request)::isDone);
+    }
+    assertThat(cluster.cluster.countUncheckedRequestIds()).isZero();
+    assertThat(cluster.getChanges(firstShard).size() + cluster.getChanges(secondShard).size())
+        .isEqualTo(1);
   }
 
   /** Returns the node that leads the home shard, once every loop knows that shard's witness. */
