@@ -280,7 +280,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private void finishResponse(LastHttpContent response) {
     discardBody();
     isWriting = true;
-    int reservedBytes = sendBudget.reserve(response.content().readableBytes());
+    // Output for a caller without a token has its own limit, and must not overload the others.
+    int reservedBytes =
+        isAuthenticated ? sendBudget.reserve(response.content().readableBytes()) : 0;
     channel
         .writeAndFlush(response)
         .addListener(
