@@ -88,6 +88,9 @@ public final class CompiledStatement {
         budget,
         (reader, writer) -> {
           reader.checkNames(plan.statement().schemaNames());
+          if (plan.rereadsWrittenEdges()) {
+            reader.recordEdgeVersions();
+          }
           if (!isExplain() && command != null) {
             transaction.addIndexCommand(command);
           } else if (!isExplain()) {

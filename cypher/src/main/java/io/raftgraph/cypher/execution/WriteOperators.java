@@ -51,10 +51,15 @@ final class WriteOperators {
         });
   }
 
-  /** Each row's match sees what the rows before it have created. */
+  /**
+   * Each row's match sees what the rows before it have created. An edge whose identity is taken may
+   * have been created since the match, which then runs again. An identity that is free at that
+   * point makes the commit conflict with a later creation.
+   */
   static RowOperator createMerge(Pipeline match, Step.Merge step, TermCompiler terms) {
     BoundClause.Merge merge = step.merge();
     KeyPrefetcher prefetcher = new KeyPrefetcher(step, terms);
+    MergedEdges mergedEdges = new MergedEdges(merge.creation(), terms);
     Action creation = compileUpdates(merge.creation(), true, terms);
     Action onCreate = compileUpdates(merge.onCreate(), false, terms);
     Action onMatch = compileUpdates(merge.onMatch(), false, terms);
@@ -63,8 +68,12 @@ final class WriteOperators {
           prefetcher.prefetchVertices(input, execution);
           for (Row row : input) {
             int firstIndex = output.getRows().size();
-            match.run(
-                execution, List.of(row), found -> output.add(new Row(found.slots(), row.group())));
+            Sink collector = found -> output.add(new Row(found.slots(), row.group()));
+            match.run(execution, List.of(row), collector);
+            if (output.getRows().size() == firstIndex
+                && mergedEdges.hasTakenIdentity(row, execution)) {
+              match.run(execution, List.of(row), collector);
+            }
             List<Row> matches = output.getRows().subList(firstIndex, output.getRows().size());
             matches.forEach(found -> onMatch.apply(found.slots(), execution));
             if (matches.isEmpty()) {

@@ -22,8 +22,8 @@ public sealed interface Mutation {
       implements Mutation {}
 
   /**
-   * Replaces all properties, and creates missing endpoints. A null {@code timestampMs} means the
-   * commit time.
+   * Replaces all properties, and creates missing endpoints. A null {@code timestampMs} keeps the
+   * stored one, and means the commit time for a new edge.
    */
   record PutEdge(
       EdgeId id, @Nullable Long timestampMs, Map<String, Object> properties, long expectedVersion)

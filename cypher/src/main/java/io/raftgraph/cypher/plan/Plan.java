@@ -7,10 +7,12 @@ import java.util.Set;
 
 /**
  * A planned statement. {@code inlineSubqueries} are those that run once per evaluation, by result
- * slot; an earlier step computes each other one for a batch of rows.
+ * slot; an earlier step computes each other one for a batch of rows. {@code rereadsWrittenEdges} is
+ * whether it may change an edge that several of its steps have read.
  */
 public record Plan(
     BoundStatement statement,
     List<Step> steps,
     Map<Integer, List<Step>> inlineSubqueries,
-    Set<Notification> notifications) {}
+    Set<Notification> notifications,
+    boolean rereadsWrittenEdges) {}

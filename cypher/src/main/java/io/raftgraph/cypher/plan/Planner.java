@@ -15,6 +15,7 @@ import io.raftgraph.cypher.semantic.Term;
 import io.raftgraph.cypher.semantic.Update;
 import io.raftgraph.cypher.value.Direction;
 import io.raftgraph.cypher.value.StaticType;
+import io.raftgraph.cypher.value.ValueType;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -44,6 +45,8 @@ public final class Planner implements PipelineBuilder.StatementContext {
   private final Map<Integer, List<Step>> inlineSubqueries = new HashMap<>();
   private final Set<Notification> notifications = new TreeSet<>();
   private int stepCount;
+  private int edgeReadCount;
+  private boolean changesEdges;
 
   private Planner(BoundStatement statement, boolean pushdown, Set<IndexedProperty> indexes) {
     this.indexes = indexes;
@@ -59,7 +62,12 @@ public final class Planner implements PipelineBuilder.StatementContext {
         statement.command() != null
             ? List.of()
             : planner.planQuery(statement.query(), new BitSet(), List.of());
-    return new Plan(statement, steps, planner.inlineSubqueries, planner.notifications);
+    return new Plan(
+        statement,
+        steps,
+        planner.inlineSubqueries,
+        planner.notifications,
+        planner.changesEdges && planner.edgeReadCount > 1);
   }
 
   @Override
@@ -143,7 +151,7 @@ public final class Planner implements PipelineBuilder.StatementContext {
   }
 
   /** An update sees the updates before it, so its subqueries are not computed ahead. */
-  private static void prepareUpdates(List<Update> updates, PipelineBuilder pipeline) {
+  private void prepareUpdates(List<Update> updates, PipelineBuilder pipeline) {
     BitSet slots = new BitSet();
     for (Update update : updates) {
       List<Term> terms =
@@ -154,6 +162,11 @@ public final class Planner implements PipelineBuilder.StatementContext {
             case Update.Delete delete -> List.of(delete.target());
             case Update.AssignPath _ -> List.of();
           };
+      if (update instanceof Update.SetProperties || update instanceof Update.Delete) {
+        changesEdges |=
+            !(terms.getFirst() instanceof Term.Slot target
+                && getSlotType(target.index()).isAlways(StaticType.VERTEX));
+      }
       for (Term term : terms) {
         pipeline.planSubqueries(term, false);
         Terms.collectPropertyReads(term, slots);
@@ -268,6 +281,7 @@ public final class Planner implements PipelineBuilder.StatementContext {
 
   @Override
   public void countStep(Step step) {
+    edgeReadCount += readsEdgeProperties(step) ? 1 : 0;
     stepCount +=
         step instanceof Step.ExpandPaths expand
             ? 1 + Math.min(expand.search().hops().max(), HopRange.MAX_HOPS) / HOPS_PER_STEP
@@ -278,6 +292,15 @@ public final class Planner implements PipelineBuilder.StatementContext {
           "The statement's plan has more than " + MAX_STEP_COUNT + " steps",
           new Position(1, 1, 0));
     }
+  }
+
+  private static boolean readsEdgeProperties(Step step) {
+    return switch (step) {
+      case Step.Expand expand -> !expand.access().properties().isEmpty();
+      case Step.ExpandPaths expand -> !expand.search().access().properties().isEmpty();
+      case Step.LookUpElementIds lookUp -> lookUp.type() == ValueType.EDGE;
+      default -> step instanceof Step.LookUpEdgeKey;
+    };
   }
 
   @Override

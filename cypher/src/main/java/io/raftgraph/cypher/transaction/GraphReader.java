@@ -21,6 +21,7 @@ import io.raftgraph.cypher.value.VertexId;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -57,10 +58,11 @@ public final class GraphReader {
   private final VertexCache cache;
   private final CommittedBatches batches;
   private final Budget budget;
+  private final EdgeVersions edgeVersions;
   private boolean sawHiddenProperty;
 
-  /** {@code MERGE} looks for an edge, and then again when it creates that edge. */
-  private @Nullable EdgeId lastMissingEdge;
+  /** {@code MERGE} looks for its edges, and then again when it creates them. */
+  private Set<EdgeId> lastMissingEdges = Set.of();
 
   GraphReader(
       Graph graph, WriteBuffer buffer, VertexCache cache, CommittedBatches batches, Budget budget) {
@@ -69,6 +71,16 @@ public final class GraphReader {
     this.buffer = buffer;
     this.cache = cache;
     this.budget = budget;
+    edgeVersions = new EdgeVersions(budget);
+  }
+
+  /** Makes the write of an edge expect the version of this statement's first read of it. */
+  public void recordEdgeVersions() {
+    edgeVersions.enableRecording();
+  }
+
+  long getExpectedVersion(Edge edge) {
+    return edgeVersions.getExpectedVersion(edge);
   }
 
   /**
@@ -160,19 +172,31 @@ public final class GraphReader {
       Edge written = buffer.findEdge(id);
       if (written != null) {
         found.put(id, written);
-      } else if (!buffer.isDeleted(id)
-          && !id.equals(lastMissingEdge)
-          && !buffer.isNew(id.source())
-          && !buffer.isNew(id.target())) {
+      } else if (!isHidden(id) && !lastMissingEdges.contains(id)) {
         unwritten.add(id);
       }
     }
     if (!unwritten.isEmpty()) {
       budget.checkDeadline();
-      graph.getEdges(unwritten, budget).forEach(edge -> found.put(edge.id(), edge));
-      lastMissingEdge = found.containsKey(unwritten.getLast()) ? null : unwritten.getLast();
+      for (Edge edge : graph.getEdges(unwritten, budget)) {
+        edgeVersions.recordRead(edge);
+        found.put(edge.id(), edge);
+      }
+      if (found.size() < ids.size()) {
+        lastMissingEdges = new HashSet<>(ids);
+        lastMissingEdges.removeAll(found.keySet());
+      }
     }
     return found;
+  }
+
+  /**
+   * Returns whether a stored edge is invisible. A writing statement sees none at a vertex that the
+   * transaction has found missing: writing such an edge then conflicts at the commit.
+   */
+  private boolean isHidden(EdgeId id) {
+    return buffer.isDeleted(id)
+        || (isWritingStatement() && (buffer.isNew(id.source()) || buffer.isNew(id.target())));
   }
 
   /** Returns a property of a vertex or an edge. */
@@ -229,7 +253,7 @@ public final class GraphReader {
   /** A timestamp that was read must be the one that is stored. */
   private long readTimestamp(Edge edge) {
     WriteBuffer.EdgeChange change = buffer.edges.isEmpty() ? null : buffer.edges.get(edge.id());
-    if (change != null) {
+    if (change != null && change.storedVersion == 0) {
       change.timestampFixed = true;
     }
     return edge.timestampMs();
@@ -258,7 +282,8 @@ public final class GraphReader {
 
   void clearCache() {
     cache.clear();
-    lastMissingEdge = null;
+    edgeVersions.clear();
+    lastMissingEdges = Set.of();
   }
 
   public void requireNotDeleted(VertexId id) {
@@ -320,7 +345,8 @@ public final class GraphReader {
         currentIndex = firstIndex + match.sourceIndex();
         overlaidCount = visitWrittenEdges(expansion, overlaidCount, currentIndex + 1, visitor);
         EdgeId id = match.edge().id();
-        if (buffer.isEmpty() || !(buffer.edges.containsKey(id) || buffer.isDeleted(id))) {
+        if (buffer.isEmpty() || !(buffer.edges.containsKey(id) || isHidden(id))) {
+          edgeVersions.recordRead(match.edge());
           visitor.visitEdge(currentIndex, match.edge());
         }
       }

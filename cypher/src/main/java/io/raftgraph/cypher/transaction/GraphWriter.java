@@ -102,7 +102,8 @@ public final class GraphWriter {
     Object timestamp = properties.getOrDefault(DataMapping.TIMESTAMP, NULL);
     WriteBuffer.EdgeChange change = putEdge(id, 0, Map.of(), properties, false);
     change.timestampMs = timestamp == NULL ? defaultTimestampMs : toTimestamp(timestamp);
-    change.timestampFixed = timestamp != NULL;
+    // Without a timestamp, the put would keep that of a stored edge that it replaces.
+    change.timestampFixed = timestamp != NULL || change.storedVersion != 0;
     return requireNonNull(buffer.findEdge(id));
   }
 
@@ -119,12 +120,16 @@ public final class GraphWriter {
     }
     if (element instanceof Edge edge) {
       Edge current = reader.getCurrent(edge);
-      boolean unwritten = !buffer.edges.containsKey(edge.id());
       Object timestamp = properties.get(DataMapping.TIMESTAMP);
       WriteBuffer.EdgeChange change =
-          putEdge(edge.id(), current.version(), current.properties(), properties, replace);
+          putEdge(
+              edge.id(),
+              reader.getExpectedVersion(current),
+              current.properties(),
+              properties,
+              replace);
       change.timestampMs = timestamp == null ? current.timestampMs() : toTimestamp(timestamp);
-      change.timestampFixed |= unwritten || timestamp != null;
+      change.timestampFixed |= timestamp != null;
     } else {
       Vertex current = requireVertex((VertexId) element);
       Map<String, Object> stored =
@@ -137,7 +142,11 @@ public final class GraphWriter {
   public void deleteEdge(Edge edge) {
     Edge current = reader.findCurrent(edge);
     if (current != null) {
-      buffer.putEdge(edge.id(), current.version(), null, estimateBytes(edge.id().key(), Map.of()));
+      buffer.putEdge(
+          edge.id(),
+          reader.getExpectedVersion(current),
+          null,
+          estimateBytes(edge.id().key(), Map.of()));
       edgesDeleted++;
     }
   }

@@ -47,8 +47,7 @@ final class WriteBuffer {
     long timestampMs;
 
     /**
-     * False while no statement has set or read {@code timestampMs}, so that the commit may choose
-     * it.
+     * False while the commit may choose the timestamp: its own time, or that of the stored edge.
      */
     boolean timestampFixed;
   }

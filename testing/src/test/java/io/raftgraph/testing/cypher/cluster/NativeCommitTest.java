@@ -3,10 +3,12 @@ package io.raftgraph.testing.cypher.cluster;
 import static io.raftgraph.testing.cypher.fake.TestDatabase.catchError;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.raftgraph.client.Elements;
 import io.raftgraph.cypher.error.CypherException;
 import io.raftgraph.cypher.error.ErrorKind;
 import io.raftgraph.cypher.transaction.Transaction;
 import io.raftgraph.protocol.v1.GetRequest;
+import io.raftgraph.protocol.v1.PutEdge;
 import io.raftgraph.protocol.v1.TraverseRequest;
 import io.raftgraph.protocol.v1.WriteRequest;
 import io.raftgraph.testing.cypher.fake.ClusterStore;
@@ -80,6 +82,50 @@ class NativeCommitTest {
 
     assertThat(database.queryText("MATCH (j:n {key: 'job'}) RETURN j.owner"))
         .isEqualTo("[[first]]");
+  }
+
+  @Test
+  void edgeThatIsCreatedAgainGetsANewTimestamp() {
+    partial.run("CREATE (:n {key: 'a'})-[:e {key: 'k', timestamp_ms: 5}]->(:n {key: 'b'})");
+
+    database.run("MATCH (a:n {key: 'a'})-[e]->(b) DELETE e CREATE (a)-[:e {key: 'k'}]->(b)");
+
+    assertThat(store.getAllEdges().getFirst().timestampMs())
+        .isEqualTo(TestDatabase.NOW.toEpochMilli());
+  }
+
+  @Test
+  void updateKeepsAStoredTimestampThatLooksLikeSeconds() {
+    PutEdge.Builder put =
+        PutEdge.newBuilder()
+            .setSource(Elements.createVertexId("n", "a"))
+            .setLabel("e")
+            .setTarget(Elements.createVertexId("n", "b"))
+            .setTimestampMs(1_700_000_000);
+    WriteRequest.Builder request = WriteRequest.newBuilder().setAllowSmallTimestamps(true);
+    request.addMutationsBuilder().setPutEdge(put);
+    assertThat(store.api.writeAll(List.of(request.build())).getFirst().error()).isNull();
+
+    database.run("MATCH (:n {key: 'a'})-[e]->() SET e.x = e.timestamp_ms");
+
+    assertThat(database.queryText("MATCH ()-[e]->() RETURN e.x, e.timestamp_ms"))
+        .isEqualTo("[[1700000000, 1700000000]]");
+    assertThat(catchError(() -> database.run("MATCH ()-[e]->() SET e.timestamp_ms = 1700000001")))
+        .hasMessageContaining("not seconds");
+  }
+
+  @Test
+  void readingStatementSeesANewEdgeOfAMergedVertex() {
+    Transaction transaction =
+        prepare(
+            database, false, "MERGE (a:n {key: 'a'}) MERGE (b:n {key: 'b'}) MERGE (a)-[:e]->(b)");
+    partial.run("CREATE (:n {key: 'c'})-[:e {key: 'k'}]->(:n {key: 'b'})");
+
+    assertThat(
+            database.query(
+                transaction,
+                "MATCH (c:n {key: 'c'})-[:e {key: 'k'}]->(:n {key: 'b'}) RETURN c.key"))
+        .hasToString("[[c]]");
   }
 
   @Test

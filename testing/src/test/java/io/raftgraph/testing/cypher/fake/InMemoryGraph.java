@@ -254,12 +254,14 @@ public final class InMemoryGraph implements Graph, TestStore {
       case Mutation.DeleteEdge delete ->
           checkVersion(newEdges.remove(delete.id()), delete.expectedVersion());
       case Mutation.PutEdge put -> {
+        Edge stored = newEdges.get(put.id());
+        long defaultTimestampMs = stored == null ? COMMIT_TIME_MS : stored.timestampMs();
         checkVersion(
             newEdges.put(
                 put.id(),
                 new Edge(
                     put.id(),
-                    put.timestampMs() == null ? COMMIT_TIME_MS : put.timestampMs(),
+                    put.timestampMs() == null ? defaultTimestampMs : put.timestampMs(),
                     put.properties(),
                     version)),
             put.expectedVersion());
