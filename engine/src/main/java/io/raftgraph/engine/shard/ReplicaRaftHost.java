@@ -14,6 +14,7 @@ import io.raftgraph.storage.ShardLog;
 import io.raftgraph.storage.segment.LogEntry;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.agrona.collections.Long2LongHashMap;
 
 /** Connects a replica's {@link RaftNode} to its loop, its log and its state. */
 final class ReplicaRaftHost implements RaftHost {
@@ -24,6 +25,9 @@ final class ReplicaRaftHost implements RaftHost {
 
   private static final long BACKLOG_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(2);
 
+  /** Bounds the unapplied entries in memory: after this time, an apply reads its pages itself. */
+  private static final long PAGE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
+
   private final Replica replica;
   private final Replicas replicas;
   private final EngineLoop loop;
@@ -31,6 +35,10 @@ final class ReplicaRaftHost implements RaftHost {
   private final PeerHealth health;
   private final PublishedLog publishedLog;
   private final ElectionSpaceCheck spaceCheck;
+
+  /** The entries whose pages are being loaded. */
+  private final Long2LongHashMap pageDeadlinesByIndex = new Long2LongHashMap(Long.MIN_VALUE);
+
   private long writtenPosition;
   private long durablePosition;
   private boolean isBacklogPollScheduled;
@@ -167,17 +175,30 @@ final class ReplicaRaftHost implements RaftHost {
     return writtenPosition;
   }
 
-  /** Loads the pages that applying {@code entry} needs while it commits. The apply cannot wait. */
+  /** Loads the pages that applying {@code entry} needs while it commits, and defers the apply. */
   private void prefetchPages(Entry entry) {
-    if (!replicas.getPageLoader().isOverloaded()) {
-      replica.runWhenCached(
-          (state, pages) -> {
-            if (replica.getAppliedIndex() < entry.index()) {
-              LookupProbe.probeEntry(state, entry.payload(), pages);
-            }
-          },
-          () -> {});
+    if (replicas.getPageLoader().isOverloaded()) {
+      return;
     }
+    pageDeadlinesByIndex.put(entry.index(), loop.getNowNs() + PAGE_TIMEOUT_NS);
+    replica.runWhenCached(
+        (state, pages) -> {
+          if (replica.getAppliedIndex() < entry.index()) {
+            LookupProbe.probeEntry(state, entry.payload(), pages);
+          }
+        },
+        () -> {
+          pageDeadlinesByIndex.remove(entry.index());
+          if (entry.index() == replica.getAppliedIndex() + 1) {
+            replica.getRaft().applyDeferredEntries();
+          }
+        });
+  }
+
+  /** After a timeout, the next message or tick applies the entry. */
+  private boolean isNextEntryWaitingForPages() {
+    return !pageDeadlinesByIndex.isEmpty()
+        && loop.getNowNs() < pageDeadlinesByIndex.get(replica.getAppliedIndex() + 1);
   }
 
   @Override
@@ -223,9 +244,15 @@ final class ReplicaRaftHost implements RaftHost {
     replica.applyEntry(entry);
   }
 
-  /** No write waits for a follower's applies, so a busy loop sends its output first. */
+  /**
+   * No write waits for a follower's applies, so a busy loop sends its output first, and no loop
+   * waits for the disk.
+   */
   @Override
   public boolean tryDeferApply() {
+    if (isNextEntryWaitingForPages()) {
+      return true;
+    }
     if (!isApplyScheduled && loop.getNode().getPlatform().isBusy()) {
       isApplyScheduled = true;
       loop.runBeforeReads(applyTask);

@@ -7,7 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.raftgraph.client.Mutations;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.protocol.v1.Edge;
+import io.raftgraph.protocol.v1.GetRequest;
+import io.raftgraph.protocol.v1.GetResponse;
 import io.raftgraph.protocol.v1.Mutation;
+import io.raftgraph.protocol.v1.Property;
 import io.raftgraph.protocol.v1.Step;
 import io.raftgraph.protocol.v1.TraverseRequest;
 import io.raftgraph.protocol.v1.TraverseResponse;
@@ -168,9 +171,6 @@ class PageCacheTest {
   @Test
   void writesLoadTheirPagesInTheBackground() {
     updateCaches(cache -> cache.isPartial = true);
-    // A follower's pages then arrive before the commit does.
-    IntStream.rangeClosed(1, NODE_COUNT)
-        .forEach(nodeId -> cluster.setNetworkDelay(nodeId, Duration.ofMillis(5)));
 
     putEdges(1000, 20, 2);
     putEdges(EDGE_COUNT, 20, 2);
@@ -179,6 +179,61 @@ class PageCacheTest {
     assertThat(sumCounters("raftgraph.page.waits")).isPositive();
     assertThat(countBlockingLoads()).isZero();
     assertThat(readEdges(2 * EDGE_COUNT)).hasSize(EDGE_COUNT + 20);
+  }
+
+  @Test
+  void followerAcknowledgesButAppliesOnlyOnceItsPagesAreLoaded() {
+    Machine follower = evictFollowerPages();
+    Replica replica = cluster.getReplica(follower.nodeId, SHARD);
+    long appliedIndex = replica.getAppliedIndex();
+    cluster.crashNode(follower.nodeId % NODE_COUNT + 1, Duration.ofMinutes(1));
+    cluster.runFor(Duration.ofSeconds(5));
+    follower.stallsBackgroundTasks = true;
+
+    updateHub();
+    cluster.runFor(Duration.ofMillis(500));
+
+    assertThat(replica.getAppliedIndex()).isLessThan(replica.getRaft().lastIndex());
+    assertThat(readRisk(follower.nodeId)).isEqualTo(readRisk(findLeader())).isNotEmpty();
+    follower.stallsBackgroundTasks = false;
+    cluster.runFor(Duration.ofMillis(50));
+    assertThat(replica.getAppliedIndex())
+        .isGreaterThan(appliedIndex)
+        .isEqualTo(replica.getRaft().lastIndex());
+    assertThat(countBlockingLoads()).isZero();
+  }
+
+  /** Otherwise the follower would keep every later entry in memory. */
+  @Test
+  void followerWhosePagesStayQueuedReadsThemItself() {
+    Machine follower = evictFollowerPages();
+    follower.stallsBackgroundTasks = true;
+
+    updateHub();
+    cluster.runFor(Duration.ofSeconds(4));
+
+    Replica replica = cluster.getReplica(follower.nodeId, SHARD);
+    assertThat(replica.getAppliedIndex()).isEqualTo(replica.getRaft().lastIndex());
+    assertThat(countBlockingLoads()).isPositive();
+  }
+
+  private Machine evictFollowerPages() {
+    Machine follower = cluster.cluster.getMachine(findLeader() % NODE_COUNT + 1);
+    follower.process.pageCache.isPartial = true;
+    return follower;
+  }
+
+  private void updateHub() {
+    cluster.call(
+        findLeader(),
+        Mutations.createRequest(Mutations.putVertex(HUB, Map.of("risk", 1))),
+        WriteResponse.parser());
+  }
+
+  private List<Property> readRisk(int nodeId) {
+    return cluster
+        .call(nodeId, GetRequest.newBuilder().setVertex(HUB).build(), GetResponse.parser())
+        .getPropertiesList();
   }
 
   private void putEdges(int first, int count, int amount) {
