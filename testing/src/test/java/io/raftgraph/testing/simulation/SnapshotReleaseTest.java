@@ -170,8 +170,8 @@ class SnapshotReleaseTest {
       sizeLimited.scheduler.runFor(5 * SECOND_NS);
       assertThat(RetentionFloor.read(getState(sizeLimited)).sequence()).isEqualTo(2);
 
-      // A single full replica would be suspended instead.
-      for (Machine machine : sizeLimited.cluster.getMachines()) {
+      // A single full follower would be suspended instead. The leader has room.
+      for (Machine machine : sizeLimited.cluster.getOtherMachines(sizeLimited.findLeader(0))) {
         machine.disk.setCapacityBytes(machine.disk.getUsedBytes() + (64 << 10));
       }
       sizeLimited.scheduler.runFor(10 * SECOND_NS);

@@ -8,10 +8,14 @@ import io.raftgraph.client.Elements;
 import io.raftgraph.client.Mutations;
 import io.raftgraph.engine.retention.RetentionFloor;
 import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.protocol.v1.ConfirmDiskRequest;
+import io.raftgraph.protocol.v1.ConfirmDiskResponse;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.SafeToStopRequest;
 import io.raftgraph.protocol.v1.SafeToStopResponse;
+import io.raftgraph.protocol.v1.StatusRequest;
+import io.raftgraph.protocol.v1.StatusResponse;
 import io.raftgraph.protocol.v1.UpdateRetentionRequest;
 import io.raftgraph.protocol.v1.WriteRequest;
 import io.raftgraph.protocol.v1.WriteResponse;
@@ -107,6 +111,55 @@ class SuspensionTest {
     }
     assertThat(shard.getReplica(shard.cluster.getMachine(3)).isCurrent()).isTrue();
     failed.stallsWalSyncs = false;
+    shard.healAndCheck();
+  }
+
+  @Test
+  void neededFollowerAtItsMemoryLimitRefusesPutsUntilTheOtherReturns() {
+    ScriptedShard shard = new ScriptedShard(SETTINGS);
+    Machine leader = shard.findLeader();
+    Machine full = shard.cluster.getOtherMachines(leader).getFirst();
+    Machine failed = shard.cluster.getOtherMachines(leader).getLast();
+    shard.simulation.faults.injectFault(Fault.LOW_MEMORY, full, UNTIL_HEALED_NS);
+    shard.scheduler.runFor(3 * SECOND_NS);
+    shard.stopNode(failed);
+    shard.scheduler.runFor(4 * SECOND_NS);
+
+    ErrorDetail refusal = (ErrorDetail) sendPut(shard, leader.nodeId);
+    assertThat(refusal.getCode()).isEqualTo(ErrorCode.STORAGE_FULL);
+    assertThat(refusal.getMessage()).contains(full.toString(), "memory.limit");
+
+    shard.startNode(failed);
+    shard.scheduler.runFor(4 * SECOND_NS);
+    assertThat(sendPut(shard, leader.nodeId)).isInstanceOf(WriteResponse.class);
+    shard.healAndCheck();
+  }
+
+  /** It cannot catch up while it is suspended, so its recovery lasts as long as the shortage. */
+  @Test
+  void replicaThatRebootedWhileSuspendedVotesAfterConfirmDisk() {
+    ScriptedShard shard = new ScriptedShard(SETTINGS);
+    Machine full = shard.cluster.getMachine(3);
+    suspendReplica(shard, 3);
+    shard.scheduler.runFor(20 * SECOND_NS);
+    shard.cluster.cutPower(full, 0);
+    shard.scheduler.runFor(10 * SECOND_NS);
+    shard.stopNode(shard.cluster.getMachine(2));
+    shard.scheduler.runFor(10 * SECOND_NS);
+
+    StatusResponse status =
+        shard.call(1, StatusRequest.getDefaultInstance(), StatusResponse.parser());
+    assertThat(status.getProblemsList().toString()).contains("admin confirm-disk --node 3");
+    shard.call(
+        1,
+        ConfirmDiskRequest.newBuilder()
+            .setNode(3)
+            .setBootId(status.getNodes(2).getBootId())
+            .build(),
+        ConfirmDiskResponse.parser());
+    shard.scheduler.runFor(5 * SECOND_NS);
+
+    assertThat(sendDelete(shard, 1)).isInstanceOf(WriteResponse.class);
     shard.healAndCheck();
   }
 
