@@ -48,9 +48,36 @@ its client was probably the limit.
 
 **The onset still stalls for about 2 s**, which is the whole p99 above: afterwards, at 60%, check p99 was 14 to 96 ms per second. Lowering the limit evicts most pages at once, and each node then took 26 to 54 major faults, which filled the
 disk's queue. **The target of no election is missed in two of the last three runs.** In the one with nine, other benchmarks and a deletion of several GB used the disk. The
-elections were not timed. Probably they fall in the onset, when a follower applies an entry whose pages are still queued, because an apply cannot wait. Letting Raft postpone it is the next step.
+elections were not timed; the next section traces them.
 
 With everything cached, `StoreBenchmark`'s reads took 18.4 and 19.9 µs per payment against 16.8 and 18.0, in simultaneous runs whose unrelated work was 4 to 8% slower too. So the checks cost up to about 1 µs.
+
+## Deferring a follower's apply
+
+A tester sampled the kernel stacks of the nodes, and logged each wait of a loop for pages above 3 ms. In one run, **93% of that time was in applies, and at least 86% in those of followers**. Their pages were requested only one commit earlier.
+Such a wait is as long as the disk's queue, and the loop leads other shards, which then send no heartbeat. The first 20 to 30 page faults also read 5 MB each before the node notices the shortage, and block a loop for up to 250 ms.
+
+A follower now acknowledges an entry as before, but applies it once its pages are loaded, or after 2 s, which bounds its memory. In `PageCacheTest`, the loads on a loop fell from 146 to 0.
+
+The command above at 85% and 16,000 payments/s, with 15 s of warm-up and 21 s measured. The versions mostly alternated, on a machine at a load near 100 whose disk other work shared. No run had a violation.
+
+| Version | Check p99 before, during, ms | Loops waiting in applies, ms in all | Elections |
+|---|--:|--:|--:|
+| Before | 11, 68 | 99 | 0 |
+| | 11, 74 | 243 | 0 |
+| | 11, 305 | 360 | 0 |
+| | 19, 340 | 1,490 | 0 |
+| Before; timing out before the limit already | 21,900, 23,100 | 17,250 | 5 |
+| Deferred | 38, 23 | 19 | 0 |
+| | 20, 61 | 156 | 0 |
+| | 23, 65 | 211 | 0 |
+| | 83, 159 | 202 | 0 |
+| | 181, 1,343 | 318 | 0 |
+| Deferred; WAL writes later took up to 0.7 s | 15, 424 | 1,720 | 0 |
+| Deferred; the machine ran out of memory, and reads took 41 s | Timeouts | 10,000 | 17 |
+
+So elections appeared only in runs that timed out before the limit, and two longer runs of the earlier version had none either. The runs are too noisy to show a gain in latency.
+Applies still wait for entries that arrived before the shortage was noticed, and later for some pages that the probe did not load; those were not traced.
 
 ## Opening before the snapshot is read
 
@@ -73,6 +100,7 @@ The preload cannot be left out. A quarter of the writes look up an edge or a ver
 Wrong guess: that a preload's misses could count like any others. Replicas then applied their logs without prefetching for another 10 s, and opened after 6.0 to 7.1 s, against 5.4 s with a complete cache.
 A second mistake was a read-ahead per thread, whose state outlived a simulated run, so that a seed no longer determined it.
 A snapshot's cold mode now ends with its preload, and has its own read-ahead.
+Since these runs, the preload [verifies the cached chunks too](bugs/preload-skips-read-ahead-chunks.md).
 
 ## Not done
 

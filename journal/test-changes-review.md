@@ -61,3 +61,18 @@ the corrections below, and each passed in one run.
 | `RandomizedClusterTest` | The earlier seeds draw the same random values; joint configurations have additional seeds |
 | `DeletionOverrideTest`, `EarlyDeletionTest`, `MoveFailureTest`, `ReplacedHistoryTest`, `ClusterLifecycleIT`, `test_routing.py` | Stricter: expected failures must now pass with unchanged bodies, or assertions were added |
 | All other changed lines | As strict: new tests, extracted methods, and options that are off by default |
+
+## Suspension and repair sources
+
+Reviewed by a tester (model) who wrote none of these changes.
+
+| Test | Verdict |
+|---|---|
+| `RepairIT`, diverted bytes | Was weaker: with the [bug](bugs/one-slow-reply-excludes-repair-source.md) planted again, its formula accepts a leader that sends 98%. The share depends on the machine, so `RepairSourceTest` now bounds it in virtual time, and fails with that bug |
+| `ScriptedFailureTest` | Was weaker: nothing checked any more that a refusal names a follower at its `memory.limit`. `SuspensionTest` now does |
+| `SnapshotReleaseTest` | Was weaker: the leader's own full disk satisfied it. Now only the followers are full |
+| `BadDiskIT`, `EarlyDeletionTest` | The intended behaviour changed. They still reach the refusal and the catch-up on a low disk |
+| `ExpiryChecker` | As strict for the earlier faults. Its exemption needs the new `LOW_DISK_SPACE`, but then covers every shard |
+| `SnapshotPinChecker` | It forgets only a deleted pin, so a renewal of an existing one still fails |
+| `RecoverySimulation`, `SimulationTest` | Stricter: both only add checks |
+| `SchemaIT` | As strict: three fields became valid, and three other unknown ones replace them |
