@@ -6,14 +6,19 @@ import io.raftgraph.bulk.archive.Archive;
 import io.raftgraph.bulk.archive.ChainReader;
 import io.raftgraph.bulk.archive.restore.RestorePoint;
 import io.raftgraph.engine.archive.proto.Increment;
+import io.raftgraph.engine.wire.SystemKeys;
 import io.raftgraph.graph.log.EntryReader;
+import io.raftgraph.graph.schema.SchemaState;
+import io.raftgraph.graph.schema.ShardSchema;
 import io.raftgraph.graph.state.EdgeImage;
 import io.raftgraph.graph.state.MirrorLink;
 import io.raftgraph.graph.state.ShardState;
+import io.raftgraph.graph.state.SystemValue;
 import io.raftgraph.graph.store.EdgeDirection;
 import io.raftgraph.graph.store.GraphDigest;
 import io.raftgraph.graph.store.RowCursor;
 import io.raftgraph.protocol.v1.LogPoint;
+import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.raft.Entry;
 import io.raftgraph.storage.segment.EncodedRecords;
 import io.raftgraph.storage.segment.LogEntry;
@@ -46,12 +51,19 @@ final class ArchiveChecker {
   /** By shard and index: the links to all shards. */
   private final List<TreeMap<Long, List<LinkPositions>>> linksByShard;
 
+  /** By group and index: its schema value. */
+  private final List<TreeMap<Long, ShardSchema>> schemasByGroup;
+
   ArchiveChecker(SimulatedCluster cluster) {
     this.cluster = cluster;
     shardCount = cluster.profile.shardCount();
     linksByShard =
         Stream.generate(() -> new TreeMap<>(Map.of(0L, listLinks(_ -> null))))
             .limit(shardCount)
+            .toList();
+    schemasByGroup =
+        Stream.generate(() -> new TreeMap<>(Map.of(0L, ShardSchema.INITIAL)))
+            .limit(shardCount + 1L)
             .toList();
   }
 
@@ -135,6 +147,7 @@ final class ArchiveChecker {
         throw new PromiseViolation(PROMISE, "shard", shard, "lacks an entry from before", timeMs);
       }
     }
+    checkSchemas(cut);
     for (int source = 0; source < shardCount; source++) {
       for (int target = 0; target < shardCount; target++) {
         LinkPositions sent = getLink(source, cut.get(source), target);
@@ -147,18 +160,60 @@ final class ArchiveChecker {
     }
   }
 
+  /** No shard is ahead of the metadata group, or lacks the preparation of a validated schema. */
+  private void checkSchemas(List<LogPoint> cut) {
+    SchemaState decided = getSchema(shardCount, cut).state();
+    long validatedVersion =
+        schemasByGroup.get(shardCount).headMap(cut.getLast().getIndex(), true).values().stream()
+            .map(ShardSchema::state)
+            .filter(state -> state.validationEpoch() != SchemaState.NOT_VALIDATED)
+            .mapToLong(SchemaState::version)
+            .max()
+            .orElse(0);
+    for (int shard = 0; shard < shardCount; shard++) {
+      ShardSchema copy = getSchema(shard, cut);
+      long revision = copy.state().revision();
+      if (revision > decided.revision()
+          || (revision < validatedVersion
+              && !(revision == validatedVersion - 1 && copy.isPrepared()))) {
+        throw new PromiseViolation(PROMISE, "shard", shard, "has", copy, "beside", decided);
+      }
+    }
+  }
+
+  private ShardSchema getSchema(int shard, List<LogPoint> cut) {
+    return requireNonNull(schemasByGroup.get(shard).floorEntry(cut.get(shard).getIndex()))
+        .getValue();
+  }
+
+  private void recordSchema(int shard, long index, ShardState state) {
+    SystemValue value =
+        state.getSystemValue(
+            shard == shardCount ? SystemKeys.SCHEMA_STATE : SystemKeys.SHARD_SCHEMA);
+    if (value != null) {
+      schemasByGroup
+          .get(shard)
+          .put(
+              index,
+              shard == shardCount
+                  ? ShardSchema.of(SchemaState.decode(new WireReader(value.bytes())))
+                  : ShardSchema.decode(value.bytes()));
+    }
+  }
+
   private LinkPositions getLink(int shard, LogPoint end, int peerShard) {
     return requireNonNull(linksByShard.get(shard).floorEntry(end.getIndex()))
         .getValue()
         .get(peerShard);
   }
 
-  /** Records the links of each state that a replica reaches from now on. */
-  void observeLinks() {
+  /** Records the links and the schema of each state that a replica reaches from now on. */
+  void observeCommits() {
     CommitObserver.CommitListener previous = cluster.observer.commitListener;
     cluster.observer.commitListener =
         (replica, entry, floorSequence) -> {
           previous.onCommitted(replica, entry, floorSequence);
+          recordSchema(replica.getShard(), entry.index(), replica.getState());
           if (!replica.isMetadataGroup()) {
             linksByShard
                 .get(replica.getShard())

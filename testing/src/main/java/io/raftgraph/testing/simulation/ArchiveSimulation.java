@@ -8,8 +8,11 @@ import io.raftgraph.bulk.archive.backup.Archiver;
 import io.raftgraph.bulk.archive.restore.RestorePoint;
 import io.raftgraph.bulk.archive.restore.Restorer;
 import io.raftgraph.engine.archive.RestoreFounding;
+import io.raftgraph.protocol.v1.ApplySchemaRequest;
 import io.raftgraph.protocol.v1.ClusterMap;
+import io.raftgraph.protocol.v1.Schema;
 import io.raftgraph.protocol.v1.ShardPlacement;
+import io.raftgraph.protocol.v1.VertexSchema;
 import io.raftgraph.raft.Entry;
 import io.raftgraph.storage.ShardLog;
 import io.raftgraph.storage.SnapshotFiles;
@@ -85,11 +88,12 @@ final class ArchiveSimulation {
   }
 
   private void runAndCheck() {
-    checker.observeLinks();
+    checker.observeCommits();
     simulation.diversifyLoad(Simulation.EVOLVING_PROBABILITY);
     simulation.faults.startRandomFaults();
     while (scheduler.getNowNs() < Simulation.FAULT_PHASE_NS) {
       injectFaults();
+      changeSchema();
       runRound();
     }
     // Half of the restores have only what was archived under load and faults.
@@ -127,6 +131,19 @@ final class ArchiveSimulation {
     }
     if (scheduler.drawChance(0.05)) {
       restore.restartStandby();
+    }
+  }
+
+  /** Each type needs a validation, which succeeds because no client writes this label. */
+  private void changeSchema() {
+    // IndexOperator replaces the whole schema.
+    if (!cluster.profile.hasIndex() && scheduler.drawChance(0.3)) {
+      String type = scheduler.drawElement(List.of("integer", "string", "double"));
+      Schema.Builder schema =
+          Schema.newBuilder()
+              .putVertices("unused", VertexSchema.newBuilder().putProperties("p", type).build());
+      ClientConnection.sendToRandomNode(
+          cluster, ApplySchemaRequest.newBuilder().setSchema(schema).setWaitMs(0).build(), _ -> {});
     }
   }
 
