@@ -67,6 +67,7 @@ The command above at 85% and 16,000 payments/s, with 15 s of warm-up and 21 s me
 | | 11, 74 | 243 | 0 |
 | | 11, 305 | 360 | 0 |
 | | 19, 340 | 1,490 | 0 |
+| | 68, 3,719 | 408 | 6 |
 | Before; timing out before the limit already | 21,900, 23,100 | 17,250 | 5 |
 | Deferred | 38, 23 | 19 | 0 |
 | | 20, 61 | 156 | 0 |
@@ -76,7 +77,12 @@ The command above at 85% and 16,000 payments/s, with 15 s of warm-up and 21 s me
 | Deferred; WAL writes later took up to 0.7 s | 15, 424 | 1,720 | 0 |
 | Deferred; the machine ran out of memory, and reads took 41 s | Timeouts | 10,000 | 17 |
 
-So elections appeared only in runs that timed out before the limit, and two longer runs of the earlier version had none either. The runs are too noisy to show a gain in latency.
+Two longer runs of the earlier version had no election. The runs are too noisy to show a gain in latency, or in elections.
+
+**The six elections were no election timeouts.** Three groups changed their leaders together 0.3 s after the limit, which is less than `raft.election.timeout`, and again 2.5 s later. That is the pattern of
+[a slow node's eviction](peer-health.md) and the return to the preferred leaders, although the run did not record that counter. Just before, one loop had waited 149 ms in `fallocate` for heap under the new limit, and the loops had
+14 major faults. Deferring applies prevents neither, so **a sudden shortage can still move leaders**. Suppressing that would also delay the eviction of a node that stays slow.
+
 Applies still wait for entries that arrived before the shortage was noticed, and later for some pages that the probe did not load; those were not traced.
 
 ## Opening before the snapshot is read
