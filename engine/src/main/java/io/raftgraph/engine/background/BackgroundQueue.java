@@ -20,7 +20,7 @@ public final class BackgroundQueue {
   /** Shorter pauses of a background thread are merged. */
   private static final long MIN_PAUSE_NS = TimeUnit.MILLISECONDS.toNanos(2);
 
-  /** A new rate or a refund reaches a waiting task within this time. */
+  /** A new rate or a refund by {@link #chargeBytes} reaches a waiting task within this time. */
   private static final long MAX_TIMER_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private static final long MAX_TIME_PER_CYCLE_NS = TimeUnit.MICROSECONDS.toNanos(250);
@@ -61,6 +61,9 @@ public final class BackgroundQueue {
 
   /** Whether {@link #dispatchTasks} is running or scheduled. */
   private boolean isDispatching;
+
+  /** Identifies the timer that will call {@link #dispatchTasks}. Any other timer does nothing. */
+  private @Nullable Object dispatchTimer;
 
   private boolean isSerialTaskRunning;
 
@@ -134,6 +137,18 @@ public final class BackgroundQueue {
     return delayNs;
   }
 
+  /**
+   * Replaces the {@code expectedBytes} of a started task by its {@code actualBytes}. The next task
+   * then waits only for those, instead of for a timer that was set for {@code expectedBytes}.
+   */
+  public synchronized void correctTaskBytes(EngineLoop loop, long expectedBytes, long actualBytes) {
+    chargeBytes(actualBytes - expectedBytes);
+    if (actualBytes < expectedBytes && dispatchTimer != null) {
+      dispatchTimer = null;
+      loop.runAtCycleEnd(() -> dispatchTasks(loop));
+    }
+  }
+
   /** Pauses the calling background thread after it has processed {@code byteCount} bytes. */
   public void throttleThread(long byteCount) {
     long delayNs = chargeBytes(byteCount);
@@ -205,7 +220,15 @@ public final class BackgroundQueue {
     }
     long delayNs = chargeBytes(0);
     if (delayNs > 0) {
-      loop.schedule(Math.min(delayNs, MAX_TIMER_NS), () -> dispatchTasks(loop));
+      Object timer = new Object();
+      dispatchTimer = timer;
+      loop.schedule(
+          Math.min(delayNs, MAX_TIMER_NS),
+          () -> {
+            if (takeTimer(timer)) {
+              dispatchTasks(loop);
+            }
+          });
       return null;
     }
     Task task = (urgentTasks.isEmpty() ? tasks : urgentTasks).pollFirstEntry().getValue();
@@ -213,6 +236,14 @@ public final class BackgroundQueue {
     taskStartNs = refillTimeNs;
     isSerialTaskRunning = isSerial;
     return task;
+  }
+
+  private synchronized boolean takeTimer(Object timer) {
+    if (!timer.equals(dispatchTimer)) {
+      return false;
+    }
+    dispatchTimer = null;
+    return true;
   }
 
   private void refillBucket() {

@@ -350,7 +350,7 @@ public final class RepairSource implements ReplicaListener {
                       }
                       int sentBytes = reply.getSentBytes();
                       budgets.addSentBytes(sentBytes);
-                      budgets.sending.chargeBytes((long) sentBytes - expectedBytes);
+                      budgets.sending.correctTaskBytes(loop, expectedBytes, sentBytes);
                       loop.getMeterRegistry()
                           .counter("raftgraph.repair.sent.bytes")
                           .increment(sentBytes);

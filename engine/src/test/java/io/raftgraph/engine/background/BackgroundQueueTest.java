@@ -46,6 +46,23 @@ class BackgroundQueueTest {
   }
 
   @Test
+  void correctedTaskDelaysTheNextOnlyByItsActualBytes() {
+    queue.submitTask(loop, 10_000, createTask("first"));
+    queue.submitTask(loop, 100, createTask("second"));
+    queue.submitTask(loop, 0, createTask("third"));
+    runCycles(2);
+    queue.correctTaskBytes(loops.getLast(), 10_000, 10);
+    runCycles(6);
+    assertThat(startedTasks).containsExactly("first");
+    runCycles(5);
+    assertThat(startedTasks).containsExactly("first", "second");
+    runCycles(94);
+    assertThat(startedTasks).containsExactly("first", "second");
+    runCycles(8);
+    assertThat(startedTasks).containsExactly("first", "second", "third");
+  }
+
+  @Test
   void urgentTaskStartsFirstAndCancelledTaskCostsNothing() {
     Runnable cancelledTask = createTask("cancelled");
     Runnable normalTask = createTask("normal");

@@ -4,6 +4,8 @@ import static io.raftgraph.testing.simulation.Scheduler.MILLISECOND_NS;
 import static io.raftgraph.testing.simulation.Scheduler.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.micrometer.core.instrument.Counter;
+import io.raftgraph.engine.retention.RetentionFloor;
 import io.raftgraph.storage.ShardLog;
 import java.util.List;
 import java.util.Map;
@@ -52,6 +54,40 @@ class BackfillTest {
           .as("the node runs more segment copies than it has loops")
           .isTrue();
       simulation.healAndCheck();
+    }
+  }
+
+  /** Each request reserves a chunk of the source's rate, which is far more than a segment. */
+  @Test
+  void sourceSendsSmallSegmentsAtItsRepairRate() {
+    long bytesPerSecond = 64 << 10;
+    ScriptedShard shard =
+        new ScriptedShard(
+            Map.of(
+                "log.segment.size", "1KiB",
+                "checkpoint.log.size", "8KiB",
+                "repair.chunk.size", "256KiB",
+                "repair.compression", "none",
+                "repair.rate", "64KiB"));
+    try (SimulatedCluster cluster = shard.cluster) {
+      shard.scheduler.runFor(20 * SECOND_NS);
+      shard.simulation.clients.stopLoad();
+      Machine machine = cluster.getMachine(3);
+      shard.installSnapshot(machine, true);
+      shard.runUntil(() -> shard.sumCounters("raftgraph.repair.backfilled.segments") > 0);
+      shard.stopNode(cluster.getMachine(2));
+      shard.scheduler.runFor(SECOND_NS);
+      Counter sentBytes =
+          cluster.getMachine(1).process.getMeterRegistry().counter("raftgraph.repair.sent.bytes");
+      double startBytes = sentBytes.count();
+      long startNs = shard.scheduler.getNowNs();
+
+      shard.runUntil(() -> !RetentionFloor.needsBackfill(shard.getReplica(machine)));
+
+      double byteCount = sentBytes.count() - startBytes;
+      assertThat(byteCount).isGreaterThan(3.0 * bytesPerSecond);
+      assertThat(byteCount * SECOND_NS / (shard.scheduler.getNowNs() - startNs))
+          .isBetween(0.7 * bytesPerSecond, 1.05 * bytesPerSecond);
     }
   }
 
