@@ -61,6 +61,16 @@ def test_admin_call_that_arrives_after_its_timeout_is_refused(client, monkeypatc
         client.set_edge_ttl(label="unused", ttl_ms=0)
 
 
+def test_admin_call_moves_to_a_node_that_can_write_its_audit_log(cluster, client):
+    # No record can be appended to a directory.
+    blocked_path = cluster.directory / "node-1/data/audit/admin-99999998.jsonl"
+    blocked_path.mkdir(parents=True)
+    try:
+        client.set_edge_ttl(label="unused", ttl_ms=0)
+    finally:
+        blocked_path.rmdir()
+
+
 def test_admin_call_that_a_paused_node_refuses_is_repeated(cluster, client):
     client.get_routing()
     with cluster.interrupt_nodes(signal.SIGSTOP, *cluster.nodes):

@@ -36,6 +36,10 @@ _STALL_REFUSAL = (
     "UNAVAILABLE",
     "this node was paused or stalled, so the request may be outdated and was not applied; retry",
 )
+_AUDIT_REFUSAL = (
+    "UNAVAILABLE",
+    "this node cannot write its audit log, so the request was not applied; retry on another node",
+)
 _STALL_RETRY_DELAY_S = 0.25
 _EXPIRED_ATTEMPT_REFUSAL = (
     "OUTCOME_UNKNOWN",
@@ -102,22 +106,30 @@ class Dispatcher:
         await self.channels.close()
 
     async def _send_unary(self, method_name: str, request: Any) -> Any:
-        """Repeats only a call that a node refuses to run after its own pause."""
+        """Repeats only a call that a node refuses to run, after its pause or for its audit log."""
+        first_address: str | None = self.router.seed_addresses[0]
         timeout_s = self.timeout_s
         deadline = time.monotonic() + timeout_s
         while True:
             try:
-                return await self._send_unary_attempt(method_name, request, timeout_s)
+                return await self._send_unary_attempt(
+                    method_name, request, timeout_s, first_address
+                )
             except RaftGraphError as error:
-                if (error.code, error.message) != _STALL_REFUSAL:
+                if (error.code, error.message) == _AUDIT_REFUSAL:
+                    # Each later attempt selects a random node.
+                    first_address = None
+                elif (error.code, error.message) != _STALL_REFUSAL:
                     raise
                 await asyncio.sleep(min(_STALL_RETRY_DELAY_S, deadline - time.monotonic()))
                 timeout_s = deadline - time.monotonic()
                 if timeout_s < _STALL_RETRY_DELAY_S or self._is_closed:
                     raise
 
-    async def _send_unary_attempt(self, method_name: str, request: Any, timeout_s: float) -> Any:
-        address = await self.router.find_responsive_address(self.router.seed_addresses[0])
+    async def _send_unary_attempt(
+        self, method_name: str, request: Any, timeout_s: float, first_address: str | None
+    ) -> Any:
+        address = await self.router.find_responsive_address(first_address)
         # Lets the node refuse a command that the network delivers after its timeout.
         time_ms = self.router.get_cluster_time_ms()
         deadline_time_ms = round(time_ms + 1000 * timeout_s) if time_ms else 0

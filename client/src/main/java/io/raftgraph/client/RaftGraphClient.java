@@ -298,9 +298,9 @@ public final class RaftGraphClient implements AutoCloseable {
   /**
    * Calls any unary RPC once, on the first responsive node. If the connection fails during the
    * call, the error is {@code OUTCOME_UNKNOWN}, or {@code UNAVAILABLE} for a safe {@code method}. A
-   * call is sent again only if a node refuses to run it after its own pause, or if it is safe and
-   * gets {@code NO_QUORUM}; all later attempts then prefer other nodes. The future completes on the
-   * I/O thread.
+   * call is sent again only if a node refuses to run it after its own pause, if the node cannot
+   * write its audit log, or if the call is safe and gets {@code NO_QUORUM}. In the last two cases,
+   * all later attempts prefer other nodes. The future completes on the I/O thread.
    */
   public <Q, R> CompletableFuture<R> callAsync(
       MethodDescriptor<Q, R> method, Q request, Duration timeout) {
@@ -315,6 +315,7 @@ public final class RaftGraphClient implements AutoCloseable {
               if (remaining.toMillis() < STALL_RETRY_DELAY_MS
                   || !(failure.getCause() instanceof RaftGraphException error)
                   || !(error.getDetail().equals(Errors.STALL_REFUSAL)
+                      || error.getDetail().equals(Errors.AUDIT_REFUSAL)
                       || (hasTimeForFailover && needsFailover(method, error.getDetail())))) {
                 return CompletableFuture.failedFuture(failure);
               }
@@ -353,7 +354,8 @@ public final class RaftGraphClient implements AutoCloseable {
   }
 
   private static boolean needsFailover(MethodDescriptor<?, ?> method, ErrorDetail error) {
-    return method.isSafe() && error.getCode() == ErrorCode.NO_QUORUM;
+    return error.equals(Errors.AUDIT_REFUSAL)
+        || (method.isSafe() && error.getCode() == ErrorCode.NO_QUORUM);
   }
 
   /** Lets the node refuse a command that the network delivers after its {@code timeout}. */

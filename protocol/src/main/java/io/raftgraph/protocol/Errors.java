@@ -11,6 +11,12 @@ public final class Errors {
           ErrorCode.UNAVAILABLE,
           "this node was paused or stalled, so the request may be outdated and was not applied; retry");
 
+  /** The answer to an audited action that a node did not start. Any other node can run it. */
+  public static final ErrorDetail AUDIT_REFUSAL =
+      Errors.createDetail(
+          ErrorCode.UNAVAILABLE,
+          "this node cannot write its audit log, so the request was not applied; retry on another node");
+
   /** The answer to a write that was too old on arrival, so that no shard applies this attempt. */
   public static final ErrorDetail EXPIRED_ATTEMPT_REFUSAL =
       Errors.createDetail(

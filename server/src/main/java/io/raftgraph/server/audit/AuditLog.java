@@ -2,6 +2,7 @@ package io.raftgraph.server.audit;
 
 import com.google.protobuf.Message;
 import io.raftgraph.engine.runtime.RequestContext;
+import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.WriteRequest;
@@ -22,6 +23,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -88,15 +90,14 @@ public final class AuditLog {
     AuditCategory category =
         request instanceof WriteRequest ? AuditCategory.ERASURES : AuditCategory.ADMIN;
     String callId = UUID.randomUUID().toString();
+    Function<String, AuditRecord> createOutcomeRecord =
+        outcome ->
+            new AuditRecord(category, Instant.now(), callId, caller, action, outcome, null, 0);
     AuditedCall call =
         new AuditedCall(
             context,
             (outcome, onRecorded) ->
-                appendRecord(
-                    new AuditRecord(
-                        category, Instant.now(), callId, caller, action, outcome, null, 0),
-                    loop,
-                    _ -> onRecorded.run()));
+                appendRecord(createOutcomeRecord.apply(outcome), loop, _ -> onRecorded.run()));
     appendRecord(
         new AuditRecord(category, Instant.now(), callId, caller, action, STARTED, request, 0),
         loop,
@@ -104,10 +105,9 @@ public final class AuditLog {
           if (isDurable) {
             handler.accept(call);
           } else {
-            call.fail(
-                ErrorCode.UNAVAILABLE,
-                "node %d cannot write its audit log, so the request was not applied; retry on another node"
-                    .formatted(nodeId));
+            // Waiting for this record too would double the delay of a stalled disk.
+            var _ = queueRecord(createOutcomeRecord.apply(Errors.AUDIT_REFUSAL.getCode().name()));
+            context.fail(Errors.AUDIT_REFUSAL);
           }
         });
   }

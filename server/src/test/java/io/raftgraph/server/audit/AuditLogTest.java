@@ -20,7 +20,9 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -85,6 +87,19 @@ class AuditLogTest {
 
     Files.delete(blocked);
     assertThat(runAction(log, REQUEST, context -> context.respond(REQUEST))).isEqualTo("OK");
+  }
+
+  @Test
+  void refusalDoesNotWaitForItsOwnRecord() throws Exception {
+    Path blocked = Files.createFile(directory.resolve("audit"));
+    BlockingQueue<Runnable> loopTasks = new LinkedBlockingQueue<>();
+    Call call = new Call();
+    new AuditLog(blocked, 1 << 20, 1)
+        .runAction(CALLER, "set_edge_ttl", REQUEST, call, loopTasks::add, _ -> {});
+
+    loopTasks.take().run();
+
+    assertThat(call.outcome).isCompletedWithValue("UNAVAILABLE");
   }
 
   @Test

@@ -170,6 +170,28 @@ class AuditIT {
         .endsWith("root/OK");
   }
 
+  @Test
+  void adminCallMovesToANodeThatCanWriteItsLog() throws IOException {
+    List<Path> blockedPaths = new ArrayList<>();
+    try {
+      for (int nodeId : List.of(1, 2)) {
+        // No record can be appended to a directory.
+        blockedPaths.add(
+            Files.createDirectories(getAuditDirectory(nodeId).resolve("admin-99999998.jsonl")));
+      }
+      runAs("root", "admin", "token", "create", "moved", "--roles=read").requireSuccess();
+    } finally {
+      for (Path path : blockedPaths) {
+        Files.delete(path);
+      }
+    }
+
+    assertThat(readRecords("create_credential"))
+        .filteredOn(record -> record.at("/request/name").asText().equals("moved"))
+        .extracting(record -> record.get("node").asInt())
+        .containsOnly(3);
+  }
+
   private static String summarizeRecord(JsonNode record) {
     return record.get("principal").asText() + "/" + record.get("outcome").asText();
   }
