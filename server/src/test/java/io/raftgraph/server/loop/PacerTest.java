@@ -35,6 +35,14 @@ class PacerTest {
   }
 
   @Test
+  void clusterWithAPacketGapKeepsLongerCycles() {
+    pacer.setPeerCount(29);
+    pacer.setUtilization(0.1);
+
+    assertThat(Math.round(pacer.getCycleIntervalNs() / 1000.0)).isEqualTo(360);
+  }
+
+  @Test
   void pollsDivideACycleEvenly() {
     assertThat(Stream.of(100_000L, 450_000L, 1_000_000L).map(Pacer::getPollIntervalNs))
         .containsExactly(100_000L, 225_000L, 200_000L);

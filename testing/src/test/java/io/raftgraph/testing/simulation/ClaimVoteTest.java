@@ -155,6 +155,32 @@ final class ClaimVoteTest {
     }
   }
 
+  /** The forced leader has no witness to ask, and the coordinator still knows the old ones. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void idsAreCheckedAfterForceLeader(boolean hasVotes) {
+    try (BlockingCluster cluster = new BlockingCluster(1, hasVotes ? WITH_VOTES : Map.of())) {
+      int homeNode = announceWitnesses(cluster);
+      write(cluster, homeNode, createRequest(1, "first"));
+      cluster.runFor(Duration.ofSeconds(1));
+      IntStream.rangeClosed(1, BlockingCluster.NODE_COUNT)
+          .filter(node -> node != homeNode)
+          .forEach(node -> cluster.crashNode(node, Duration.ofHours(1)));
+      cluster.runFor(Duration.ofSeconds(10));
+
+      cluster.forceLeader(homeNode);
+      cluster.runFor(Duration.ofSeconds(10));
+
+      assertReused(cluster, homeNode, createRequest(2, "second"));
+      assertThatThrownBy(() -> write(cluster, homeNode, createRequest(1, "first")))
+          .hasMessageStartingWith("OUTCOME_UNKNOWN: the request began before admin force-leader");
+      String newId = findRequestIds("new-").findFirst().orElseThrow();
+      write(cluster, homeNode, createRequest(2, "third").toBuilder().setRequestId(newId).build());
+      assertReused(
+          cluster, homeNode, createRequest(3, "fourth").toBuilder().setRequestId(newId).build());
+    }
+  }
+
   /** With the default settings, no write is saved while its claim is only in memory. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
@@ -209,7 +235,7 @@ final class ClaimVoteTest {
   }
 
   /** Returns the node that leads the home shard, once every loop knows that shard's witness. */
-  private static int cutHomeLeader(BlockingCluster cluster) {
+  private static int announceWitnesses(BlockingCluster cluster) {
     cluster.runFor(Duration.ofSeconds(2));
     List<String> warmUpIds = findRequestIds("warm-up-").limit(WARM_UP_WRITE_COUNT).toList();
     for (int index = 0; index < warmUpIds.size(); index++) {
@@ -221,7 +247,11 @@ final class ClaimVoteTest {
                       findVertex("absent", 1), "paid", findVertex("absent", 2), "absent"));
       write(cluster, index % BlockingCluster.NODE_COUNT + 1, request.build());
     }
-    int homeNode = cluster.findLeader(HOME_SHARD).orElseThrow();
+    return cluster.findLeader(HOME_SHARD).orElseThrow();
+  }
+
+  private static int cutHomeLeader(BlockingCluster cluster) {
+    int homeNode = announceWitnesses(cluster);
     var _ =
         cluster.cluster.network.cutReplication(
             (senderId, receiverId) -> senderId == homeNode || receiverId == homeNode);
