@@ -136,7 +136,15 @@ public final class Workload {
           ? lifecycleWrites.createWrite()
           : createWrite();
     }
-    GetRequest.Builder get = createReadOptions();
+    return createRead(choice, createReadOptions());
+  }
+
+  /** Returns a {@code LEADER} read of a vertex or of its edges. */
+  public synchronized Message createLeaderRead() {
+    return createRead(random.nextInt(5, 9), GetRequest.newBuilder().setTimeoutMs(timeoutMs));
+  }
+
+  private Message createRead(int choice, GetRequest.Builder get) {
     if (choice < 7) {
       TraverseRequest traversal =
           createTraversal(get, pickVertex(), random.nextBoolean() ? Direction.OUT : Direction.IN);

@@ -9,6 +9,7 @@ import io.raftgraph.engine.admission.RequestScheduler;
 import io.raftgraph.engine.admission.ScheduledRequest;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.RequestContext;
+import io.raftgraph.engine.runtime.SharedRound;
 import io.raftgraph.protocol.v1.ApplySchemaRequest;
 import io.raftgraph.protocol.v1.ApplySchemaResponse;
 import io.raftgraph.protocol.v1.ConfirmDiskRequest;
@@ -50,6 +51,7 @@ import io.raftgraph.testing.history.AttributionChecker;
 import io.raftgraph.testing.history.History;
 import java.util.Arrays;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Carries one request to an endpoint of a node, and its result back. */
 final class ClientConnection extends ScheduledRequest implements RequestContext {
@@ -61,6 +63,9 @@ final class ClientConnection extends ScheduledRequest implements RequestContext 
   /** Long enough for other calls to succeed before an abandoned one arrives. */
   private static final long LATE_COPY_DELAY_NS = 500 * Scheduler.MILLISECOND_NS;
 
+  /** What the consecutive reads of one Cypher statement share. */
+  record Statement(SimulatedProcess process, EngineLoop loop, SharedRound round) {}
+
   private final SimulatedCluster cluster;
   private final SimulatedProcess process;
   private final EngineLoop loop;
@@ -68,6 +73,7 @@ final class ClientConnection extends ScheduledRequest implements RequestContext 
   private final Consumer<Message> onResult;
   private final Runnable abandonment = this::abandonRequest;
   private final boolean isRackLocal;
+  private final @Nullable SharedRound sharedRound;
   private boolean completed;
   private boolean delivered;
   private boolean hasArrived;
@@ -78,11 +84,14 @@ final class ClientConnection extends ScheduledRequest implements RequestContext 
       SimulatedCluster cluster,
       SimulatedProcess process,
       Message request,
+      @Nullable Statement statement,
       Consumer<Message> onResult) {
     this.cluster = cluster;
     this.isRackLocal = cluster.scheduler.drawChance(0.5);
     this.process = process;
-    this.loop = cluster.scheduler.drawElement(process.getLoops());
+    this.loop =
+        statement == null ? cluster.scheduler.drawElement(process.getLoops()) : statement.loop();
+    this.sharedRound = statement == null ? null : statement.round();
     this.request = request;
     this.onResult = onResult;
   }
@@ -106,26 +115,39 @@ final class ClientConnection extends ScheduledRequest implements RequestContext 
       RequestPriority priority,
       int rank,
       Consumer<Message> onResult) {
-    ClientConnection connection = new ClientConnection(cluster, process, request, onResult);
+    ClientConnection connection = new ClientConnection(cluster, process, request, null, onResult);
     connection.setPriority(priority, rank);
+    connection.scheduleArrival();
+  }
+
+  /** Like {@link #sendRequest}, for a read of {@code statement}. */
+  static void sendStatementRead(
+      SimulatedCluster cluster, Statement statement, Message request, Consumer<Message> onResult) {
+    ClientConnection connection =
+        new ClientConnection(cluster, statement.process(), request, statement, onResult);
+    connection.setPriority(RequestPriority.LIVE, 0);
+    connection.scheduleArrival();
+  }
+
+  private void scheduleArrival() {
     Scheduler scheduler = cluster.scheduler;
-    process.getExitListeners().add(connection.abandonment);
+    process.getExitListeners().add(abandonment);
     // An early timeout with a late delivery makes a first attempt race with its own retry.
     boolean isDelayed =
         cluster.profile.faults().contains(Fault.MESSAGE_DELAY) && scheduler.drawChance(0.05);
     long delayNs = cluster.profile.networkDelayNs() * (isDelayed ? 20 : 1);
     long timeoutNs =
         request instanceof ForceLeaderRequest ? FORCE_LEADER_TIMEOUT_NS : CLIENT_TIMEOUT_NS;
-    scheduler.schedule(isDelayed ? delayNs : timeoutNs, connection.abandonment);
+    scheduler.schedule(isDelayed ? delayNs : timeoutNs, abandonment);
     if (isDelayed && !(request instanceof WriteRequest)) {
       delayNs = Math.max(delayNs, LATE_COPY_DELAY_NS);
     }
     scheduler.scheduleRandomly(
         delayNs,
         () -> {
-          process.runOnLoop(connection.loop, connection::submitRequest);
-          connection.hasArrived = true;
-          connection.deliverCancellation();
+          process.runOnLoop(loop, this::submitRequest);
+          hasArrived = true;
+          deliverCancellation();
         });
   }
 
@@ -181,6 +203,11 @@ final class ClientConnection extends ScheduledRequest implements RequestContext 
     return cluster.hasPrincipals && request instanceof WriteRequest write
         ? AttributionChecker.getPrincipal(write)
         : "";
+  }
+
+  @Override
+  public @Nullable SharedRound getSharedRound() {
+    return sharedRound;
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.raftgraph.testing.simulation;
 
 import com.google.protobuf.Message;
+import io.raftgraph.engine.runtime.SharedRound;
 import io.raftgraph.protocol.v1.EdgeTtl;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.GetRequest;
@@ -12,6 +13,7 @@ import io.raftgraph.protocol.v1.WriteResponse;
 import io.raftgraph.testing.history.History;
 import io.raftgraph.testing.history.Operation;
 import io.raftgraph.testing.history.Workload;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -24,12 +26,17 @@ final class Clients {
   static final long DEFAULT_THINK_TIME_NS = 15 * Scheduler.MILLISECOND_NS;
   private static final long POLICY_INTERVAL_NS = 400 * Scheduler.MILLISECOND_NS;
   private static final long RETRY_DELAY_NS = 20 * Scheduler.MILLISECOND_NS;
+  private static final int READS_PER_STATEMENT = 3;
+  private static final int ROUND_SAMPLE_COUNT = 4;
+
+  private record PendingRead(int operationId, Message request) {}
 
   final History history;
   final Workload workload;
 
   private final SimulatedCluster cluster;
   private final Scheduler scheduler;
+  private final IndexCoverageChecker coverageChecker;
   private long thinkTimeNs;
   private boolean running;
   private int pendingCount;
@@ -37,6 +44,7 @@ final class Clients {
   Clients(SimulatedCluster cluster) {
     this.cluster = cluster;
     scheduler = cluster.scheduler;
+    coverageChecker = new IndexCoverageChecker(cluster, DEFAULT_THINK_TIME_NS);
     history = new History(scheduler::getNowNs);
     workload =
         new Workload(scheduler.getRandom(), cluster.profile.vertexCount(), REQUEST_TIMEOUT_MS);
@@ -54,6 +62,9 @@ final class Clients {
     running = true;
     for (int i = 0; i < cluster.profile.clientCount(); i++) {
       sendNextRequest();
+    }
+    if (cluster.profile.hasIndex()) {
+      startStatement();
     }
   }
 
@@ -138,6 +149,71 @@ final class Clients {
           scheduler.getRandom().nextInt(4),
           () -> scheduler.scheduleRandomly(thinkTimeNs, this::sendNextRequest));
     }
+  }
+
+  /**
+   * Sends consecutive reads that share a quorum round, as those of a Cypher statement do. Each must
+   * see the writes that were saved before the first, so all begin together in the history.
+   */
+  private void startStatement() {
+    if (!running) {
+      return;
+    }
+    SimulatedProcess process = scheduler.drawElement(cluster.getMachines()).process;
+    if (process == null) {
+      scheduler.scheduleRandomly(RETRY_DELAY_NS, this::startStatement);
+      return;
+    }
+    List<PendingRead> reads = new ArrayList<>();
+    for (int i = 0; i < READS_PER_STATEMENT; i++) {
+      Message request = workload.createLeaderRead();
+      reads.add(new PendingRead(history.beginOperation(request), request));
+    }
+    pendingCount++;
+    var statement =
+        new ClientConnection.Statement(
+            process, scheduler.drawElement(process.getLoops()), new SharedRound());
+    sampleSharedRound(statement, scheduler.getNowNs(), ROUND_SAMPLE_COUNT);
+    continueStatement(statement, reads);
+  }
+
+  /** Checks the round on all shards, from about the time at which the first read sets it. */
+  private void sampleSharedRound(
+      ClientConnection.Statement statement, long startNs, int remainingCount) {
+    long round = statement.round().getRound();
+    if (round != 0) {
+      coverageChecker.checkSharedRound(statement.process(), statement.loop(), round, startNs);
+    }
+    if (remainingCount > 0) {
+      Runnable sample = () -> sampleSharedRound(statement, startNs, remainingCount - 1);
+      scheduler.scheduleRandomly(
+          cluster.profile.networkDelayNs(),
+          () -> statement.process().runOnLoop(statement.loop(), sample));
+    }
+  }
+
+  private void continueStatement(ClientConnection.Statement statement, List<PendingRead> reads) {
+    if (reads.isEmpty() || !statement.process().isAlive()) {
+      for (PendingRead read : reads) {
+        var _ = history.completeOperation(read.operationId(), History.NO_RESPONSE);
+      }
+      pendingCount--;
+      scheduler.scheduleRandomly(READS_PER_STATEMENT * thinkTimeNs, this::startStatement);
+      return;
+    }
+    PendingRead read = reads.getFirst();
+    boolean hasRound = statement.round().getRound() != 0;
+    ClientConnection.sendStatementRead(
+        cluster,
+        statement,
+        read.request(),
+        result -> {
+          Operation operation = history.completeOperation(read.operationId(), result);
+          LOG.debug("{} {}", statement.process().machine, operation);
+          cluster.coverage.add(
+              "index.shared_round_reads", hasRound && !(result instanceof ErrorDetail) ? 1 : 0);
+          continueStatement(statement, reads.subList(1, reads.size()));
+        });
   }
 
   private void sendWithRetries(Message request, int retryCount, Runnable onDone) {

@@ -67,8 +67,32 @@ final class IndexCoverageChecker {
             Read started = new Read(process, loop, read, scheduler.getNowNs());
             read.awaitRound(() -> checkCoverage(started));
             sampleCoverage(started, SAMPLES_PER_READ, cluster.profile.networkDelayNs());
+            if (isLeaderRead) {
+              long delayNs =
+                  scheduler.drawElement(
+                      List.of(cluster.profile.networkDelayNs(), Scheduler.SECOND_NS));
+              scheduler.scheduleRandomly(
+                  delayNs,
+                  () ->
+                      process.runOnLoop(
+                          loop,
+                          () ->
+                              checkSharedRound(
+                                  process, loop, read.getRequiredRound(), started.startNs())));
+            }
           }
         });
+  }
+
+  /**
+   * Checks a later read in {@code round}, of a request that began at {@code startNs}. The index may
+   * be a new one by then. Must run on {@code loop}.
+   */
+  void checkSharedRound(SimulatedProcess process, EngineLoop loop, long round, long startNs) {
+    IndexRead read = process.getEngine().getIndexReads(loop).continueLeaderRead(round);
+    if (read != null) {
+      checkCoverage(new Read(process, loop, read, startNs));
+    }
   }
 
   private void sampleCoverage(Read read, int remainingCount, long delayNs) {

@@ -59,6 +59,7 @@ class SimulationTest {
             "group.delete_refused",
             "index.compared_rows",
             "index.keys_covered",
+            "index.shared_round_reads",
             "membership.disk_replaced",
             "membership.node_removed",
             "recovery.plans",
