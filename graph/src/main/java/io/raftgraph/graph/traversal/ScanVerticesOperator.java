@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads one bounded part of a shard's vertices. The item is the id after which the part begins, or
@@ -41,6 +42,7 @@ public final class ScanVerticesOperator implements LocalOperator {
   private final PropertyFilter filter = new PropertyFilter();
   private final List<List<PropertyKeyRange>> covers = new ArrayList<>();
   private int maxRowCount;
+  private int maxVertexBytes;
 
   // The totals of the current part.
   private int rowCount;
@@ -54,24 +56,30 @@ public final class ScanVerticesOperator implements LocalOperator {
    * Encodes the parameters. One part examines at most {@code maxRowCount} vertices.
    *
    * @param covers from {@link LookupPlanner#findCovers}
+   * @param maxVertexBytes a part whose encoded vertices exceed this is omitted from its record
    */
   public static void writeParameters(
       ScanVerticesRequest request,
       List<List<PropertyKeyRange>> covers,
       int maxRowCount,
+      int maxVertexBytes,
       WireWriter output) {
     output.writeByte(SCAN_VERTICES).writeString(request.getLabel());
     FilterCompiler.writeProgram(request.hasFilter() ? request.getFilter() : null, output);
     Projection.write(Projection.selectNamedOrAll(request.getPropertiesList()), output);
-    output.writeVarint(maxRowCount).writeVarint(covers.size());
+    output.writeVarint(maxRowCount).writeVarint(maxVertexBytes).writeVarint(covers.size());
     for (List<PropertyKeyRange> cover : covers) {
       output.writeVarint(cover.size());
       cover.forEach(range -> range.encode(output));
     }
   }
 
-  public static Part readPart(Slice record) {
+  /** Returns null if the part exceeded {@code maxVertexBytes}. */
+  public static @Nullable Part readPart(Slice record) {
     WireReader input = new WireReader(record.array(), record.offset(), record.length());
+    if (!input.readBoolean()) {
+      return null;
+    }
     return new Part(
         new Slice().readDelimited(input),
         input.readVarint32(),
@@ -86,6 +94,7 @@ public final class ScanVerticesOperator implements LocalOperator {
     filter.readProgram(parameters);
     projection.read(parameters);
     maxRowCount = Math.ceilDiv(parameters.readVarint32(), 1 + filter.getCost());
+    maxVertexBytes = parameters.readVarint32();
     covers.clear();
     for (int coverCount = parameters.readVarint32(); coverCount > 0; coverCount--) {
       int rangeCount = parameters.readVarint32();
@@ -112,16 +121,23 @@ public final class ScanVerticesOperator implements LocalOperator {
     // The first candidate may be the hash of afterId, which yields no further vertex.
     CandidateHashes candidates =
         store.getPropertyIndexes().findCandidates(label, covers, afterId, maxRowCount + 1);
-    int start = output.beginDelimited();
+    int recordStart = output.size();
+    int start = output.writeBoolean(true).beginDelimited();
     BooleanSupplier isPartFull =
         () ->
             rowCount == maxRowCount
                 || vertexCount == maxVertexCount
+                || output.size() - start > maxVertexBytes
                 || Math.max(propertyBytes, output.size() - start) > MAX_PART_BYTES;
     Slice lastId =
         candidates == null
             ? scanRows(store, afterId, isPartFull, output)
             : readCandidates(store, candidates, afterId, isPartFull, output);
+    if (output.size() - start > maxVertexBytes) {
+      output.truncate(recordStart);
+      output.writeBoolean(false);
+      return;
+    }
     output.endDelimited(start);
     output.writeVarint(vertexCount).writeVarint(examinedCount).writeBoolean(candidates != null);
     lastId.writeDelimited(output);

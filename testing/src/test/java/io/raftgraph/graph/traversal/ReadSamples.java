@@ -124,6 +124,7 @@ public final class ReadSamples {
                     LookupPlanner.findCovers(
                         scan.getFilter(), List.of(Slice.of(scan.getFilter().getProperty()))),
                     9,
+                    4096,
                     output)));
     addRead(
         "moves", encode(output -> FindMovesOperator.writeParameters(STEP, 302, 201, 202, output)));

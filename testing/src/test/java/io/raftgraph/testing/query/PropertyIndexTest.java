@@ -192,6 +192,24 @@ final class PropertyIndexTest {
   }
 
   @Test
+  void lookupOfLargeVerticesFitsInTheMemoryOfAScan() {
+    cluster = new BlockingCluster(7, Map.of("query.max_memory", "640KiB"));
+    Map<String, Object> properties = Map.of("risk", 1, "text", "x".repeat(20_000));
+    cluster.write(
+        IntStream.range(0, 100)
+            .mapToObj(key -> Mutations.putVertex(createId(key), properties))
+            .toList());
+    ScanVerticesRequest request = createScan("{'property': 'risk', 'eq': 1}").build();
+    List<Vertex> scannedVertices = collectVertices(readPages(request));
+
+    declareIndexes("'risk'");
+
+    List<ScanVerticesResponse> pages = readPages(request);
+    assertThat(pages).allMatch(ScanVerticesResponse::getUsedPropertyIndex);
+    assertThat(collectVertices(pages)).hasSize(100).isEqualTo(scannedVertices);
+  }
+
+  @Test
   void invalidDeclarationsAndPrefixesAreRefused() {
     cluster = new BlockingCluster(5, Map.of());
     assertThatThrownBy(() -> applySchema("{'strict': true, 'vertices': {'a': {'indexes': ['b']}}}"))

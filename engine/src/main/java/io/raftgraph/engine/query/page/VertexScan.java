@@ -1,5 +1,7 @@
 package io.raftgraph.engine.query.page;
 
+import static java.util.Objects.requireNonNull;
+
 import io.raftgraph.engine.query.buffer.SliceTable;
 import io.raftgraph.engine.query.execution.QueryExecution;
 import io.raftgraph.engine.query.request.QueryValidator;
@@ -35,6 +37,12 @@ public final class VertexScan {
 
   /** A page ends once it exceeds this fraction of the request's memory limit. */
   private static final int PAGE_BUDGET_DIVISOR = 16;
+
+  /**
+   * The prefetched parts have equal shares of this fraction of the request's memory limit. A larger
+   * part is read when the scan reaches its shard.
+   */
+  private static final int PREFETCH_BUDGET_DIVISOR = 8;
 
   /**
    * The scan continues in {@code shard} after {@code lastId}, or at its beginning if that is empty.
@@ -91,21 +99,26 @@ public final class VertexScan {
                 position,
                 position.shard() + 1,
                 remainingVertexCount,
+                Integer.MAX_VALUE,
                 records -> {
                   partCount++;
                   Position next =
-                      addPart(position.shard(), ScanVerticesOperator.readPart(records.get(0)));
+                      addPart(
+                          position.shard(),
+                          requireNonNull(ScanVerticesOperator.readPart(records.get(0))));
                   records.release(execution.getBudget());
                   continueAt(next);
                 }));
   }
 
   private void prefetchParts(Position start) {
-    long share = Math.ceilDiv(remainingVertexCount, shardCount - start.shard());
+    int remainingShardCount = shardCount - start.shard();
+    long share = Math.ceilDiv(remainingVertexCount, remainingShardCount);
     callShards(
         start,
         shardCount,
         Math.min(remainingVertexCount, 2 * share + PREFETCH_MARGIN),
+        execution.getResources().maxQueryBytes / PREFETCH_BUDGET_DIVISOR / remainingShardCount,
         records -> {
           prefetchedParts = records;
           firstPrefetchedShard = start.shard();
@@ -115,7 +128,11 @@ public final class VertexScan {
 
   /** Reads one part of each shard from that of {@code start} to before {@code endShard}. */
   private void callShards(
-      Position start, int endShard, long maxVertexCount, Consumer<Records> onComplete) {
+      Position start,
+      int endShard,
+      long maxVertexCount,
+      int maxVertexBytes,
+      Consumer<Records> onComplete) {
     SliceTable items = execution.getBudget().createTable(endShard - start.shard());
     for (int shard = start.shard(); shard < endShard; shard++) {
       items.setValue(items.intern(Scatter.createShardItem(shard, start.lastId())), maxVertexCount);
@@ -127,7 +144,11 @@ public final class VertexScan {
             true,
             output ->
                 ScanVerticesOperator.writeParameters(
-                    request, covers, execution.getResources().sliceEdgeCount, output),
+                    request,
+                    covers,
+                    execution.getResources().sliceEdgeCount,
+                    maxVertexBytes,
+                    output),
             records -> {
               execution.getBudget().releaseTable(items);
               onComplete.accept(records);
@@ -142,7 +163,7 @@ public final class VertexScan {
     }
     ScanVerticesOperator.Part part =
         ScanVerticesOperator.readPart(prefetchedParts.get(position.shard() - firstPrefetchedShard));
-    return part.vertexCount() <= remainingVertexCount ? part : null;
+    return part != null && part.vertexCount() <= remainingVertexCount ? part : null;
   }
 
   private Position addPart(int shard, ScanVerticesOperator.Part part) {
