@@ -42,7 +42,8 @@
     <!-- Records carry encoded bytes and are not compared; enum ordinals index dispatch tables;
          Netty returns a future from every write. -->
     <errorprone.options>-XepExcludedPaths:.*/generated-(test-)?sources/.* -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:FutureReturnValueIgnored:OFF -Xep:StringSplitter:OFF</errorprone.options>
-    <argLine>--enable-native-access=ALL-UNNAMED --add-exports=java.base/jdk.internal.misc=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+    <!-- Up to six test processes run at once, and each would grow to a quarter of the memory. -->
+    <argLine>-XX:ErgoHeapSizeLimit=12g --enable-native-access=ALL-UNNAMED --add-exports=java.base/jdk.internal.misc=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
   </properties>
 
   <dependencyManagement>
