@@ -9,6 +9,7 @@ import io.raftgraph.bench.payments.Period;
 import io.raftgraph.bench.payments.Scenario;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
@@ -80,8 +81,14 @@ public abstract class Disturbance implements Scenario {
               endSeconds <= runSeconds,
               electionCount,
               ratio);
-      List<String> failedLimits =
-          ratio > MAX_P99_RATIO ? List.of("live p99 at most 1.5x") : List.of();
+      List<String> failedLimits = new ArrayList<>();
+      if (ratio > MAX_P99_RATIO) {
+        failedLimits.add("live p99 at most 1.5x");
+      }
+      // Nothing raises the p99 of a cluster that is overloaded already.
+      if (normal.check().lateCount() * 100 > normal.check().count()) {
+        failedLimits.add("99% of risk checks within 50 ms before the disturbance");
+      }
       return new Report(
           Map.of("disturbance", effect),
           List.of(before, during),
