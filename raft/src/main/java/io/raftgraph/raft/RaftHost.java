@@ -27,6 +27,14 @@ public interface RaftHost {
   }
 
   /**
+   * Returns whether the group is meant to have several voters. Otherwise the host itself refuses a
+   * disk that has lost entries, until an operator accepts the loss.
+   */
+  default boolean isReplicated() {
+    return false;
+  }
+
+  /**
    * Returns the time since the last heartbeat of the node {@code nodeId}, or {@link
    * Long#MAX_VALUE}. All groups share these heartbeats, and one becomes quiescent only while they
    * are at most half an election timeout apart.

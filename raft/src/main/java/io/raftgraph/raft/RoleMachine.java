@@ -369,8 +369,17 @@ final class RoleMachine {
     return state.configuration().isVoter(state.nodeId)
         && state.hasEntryOfEpoch()
         && (state.log.lastIndex() > 0 || state.isFounding())
-        && (state.configuration().voters().size() > 1 || !state.isJoining())
+        && (state.configuration().voters().size() > 1 || canLeadAlone())
         && recovery.canVote()
         && !repairing;
+  }
+
+  /**
+   * No other voter can refuse a log that lacks committed entries, whose indexes would be used
+   * again. Only a rebuild, which starts a new history, continues such a group.
+   */
+  private boolean canLeadAlone() {
+    return !state.isJoining()
+        && !(state.getRecoveryReason() == RecoveryReason.SUSPECT_DISK && state.host.isReplicated());
   }
 }

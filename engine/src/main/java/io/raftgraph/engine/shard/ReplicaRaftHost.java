@@ -82,6 +82,11 @@ final class ReplicaRaftHost implements RaftHost {
         toEntries(log.getUncommittedEntries()));
   }
 
+  @Override
+  public boolean isReplicated() {
+    return loop.getTopology().getClusterMap().getReplicaCount() > 1;
+  }
+
   static HardState readHardState(ShardLog log) {
     byte[] encoded = log.getHardState();
     if (encoded == null) {
