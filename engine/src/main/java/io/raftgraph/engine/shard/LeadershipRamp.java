@@ -16,15 +16,21 @@ final class LeadershipRamp {
   private static final long LATENCY_TOLERANCE_NS = TimeUnit.MICROSECONDS.toNanos(250);
 
   private final long[] latenciesNsByLoop;
+
+  /** Also rises gradually, so that one slow interval here makes no slow requester look fast. */
+  private final long[] smoothedLatenciesNsByLoop;
+
   private long nextStepNs;
 
   LeadershipRamp(int loopCount) {
     latenciesNsByLoop = new long[loopCount];
+    smoothedLatenciesNsByLoop = new long[loopCount];
   }
 
   /** A rise counts at once, and a fall gradually. {@code meanNs} is 0 without a commit. */
   synchronized void addLatency(int loopIndex, long meanNs) {
     latenciesNsByLoop[loopIndex] = Math.max(meanNs, (latenciesNsByLoop[loopIndex] + meanNs) / 2);
+    smoothedLatenciesNsByLoop[loopIndex] = (smoothedLatenciesNsByLoop[loopIndex] + meanNs) / 2;
   }
 
   /** Returns the commit latency of this node's slowest loop. */
@@ -42,7 +48,8 @@ final class LeadershipRamp {
   }
 
   /** Returns whether this node should give a shard to one with {@code requesterLatencyNs}. */
-  boolean acceptsLatency(long requesterLatencyNs) {
-    return requesterLatencyNs <= MAX_LATENCY_RATIO * getLatencyNs() + LATENCY_TOLERANCE_NS;
+  synchronized boolean acceptsLatency(long requesterLatencyNs) {
+    long ownLatencyNs = Arrays.stream(smoothedLatenciesNsByLoop).max().orElseThrow();
+    return requesterLatencyNs <= MAX_LATENCY_RATIO * ownLatencyNs + LATENCY_TOLERANCE_NS;
   }
 }
