@@ -2,10 +2,13 @@ package io.raftgraph.testing.simulation;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.stream.subscription.StreamSubscriber;
 import io.raftgraph.engine.stream.subscription.Subscription;
 import io.raftgraph.graph.store.Slice;
+import io.raftgraph.protocol.v1.Change;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.StreamBatch;
 import io.raftgraph.protocol.v1.SubscribeRequest;
@@ -15,6 +18,10 @@ import org.jspecify.annotations.Nullable;
 /** One subscription. Batches arrive without delay, which is the strictest case for the checker. */
 final class SimulatedSubscription implements StreamSubscriber {
   final SimulatedProcess process;
+
+  /** Consumers that rewind record the same changes many times. Equal ones share their memory. */
+  private static final Interner<Change> CHANGES = Interners.newWeakInterner();
+
   private final Scheduler scheduler;
   private final EngineLoop loop;
   private final Consumer<StreamBatch> batchListener;
@@ -61,7 +68,10 @@ final class SimulatedSubscription implements StreamSubscriber {
 
   @Override
   public void onBatch(Slice batch) {
-    deliverBatch(batch.parseMessage(StreamBatch.parser()));
+    StreamBatch parsed = batch.parseMessage(StreamBatch.parser());
+    StreamBatch.Builder shared = parsed.toBuilder().clearChanges();
+    parsed.getChangesList().forEach(change -> shared.addChanges(CHANGES.intern(change)));
+    deliverBatch(shared.build());
   }
 
   @Override
