@@ -5,7 +5,8 @@
 source "$(dirname "${BASH_SOURCE[0]}")/copy-maven-artifact.sh"
 
 install_bolt_clients() {
-  local packages=(python=3.11 neo4j-python-driver=6)
+  # With a later OpenSSL, Python 3.11 reports the error of a dead TLS connection on healthy ones too.
+  local packages=(python=3.11 neo4j-python-driver=6 'openssl<3.4')
   command -v npm >/dev/null || packages+=(nodejs)
   rm -rf "$1"
   micromamba create --yes --quiet --prefix "$1" --channel conda-forge "${packages[@]}"
