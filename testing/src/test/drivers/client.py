@@ -10,7 +10,7 @@ import select
 import sys
 
 from neo4j import GraphDatabase, bearer_auth
-from neo4j.exceptions import AuthError, CypherSyntaxError
+from neo4j.exceptions import AuthError, CypherSyntaxError, IncompleteCommit
 
 address, token = sys.argv[1], os.environ["RAFTGRAPH_TOKEN"]
 PAYMENT = """MERGE (a:account {key: 'python'}) MERGE (m:merchant {key: 'm-python'})
@@ -44,7 +44,12 @@ with GraphDatabase.driver(f"neo4j+s://{address}", auth=("neo4j", token), max_tra
 
     def write_payment():
         global payment_count
-        driver.execute_query(PAYMENT, key=f"p{payment_count}", database_="neo4j")
+        parameters = {"key": f"p{payment_count}"}
+        try:
+            driver.execute_query(PAYMENT, parameters, database_="neo4j")
+        except IncompleteCommit:
+            # This driver does not retry a lost reply to COMMIT. The MERGE is safe to repeat.
+            driver.execute_query(PAYMENT, parameters, database_="neo4j")
         payment_count += 1
 
     write_payment()
