@@ -1,11 +1,41 @@
 # The rated load of `production` on `box`
 
-**No rate is rated yet.** 20,000 payments/s has passed two of the three runs that it needs, with a wide margin. 40,000/s misses only write p99, and only while the rack catches up.
+**No rate is rated yet, and 25,000 payments/s is not rated.** With default settings it passed one of three runs, and a rating needs three in a row. The other two missed only write p99, with 27.8 and 27.5 ms against 25.
+With `write.claim_votes` on, which is now off by default, 20,000/s passed two of the three runs that it needs, and 40,000/s missed only write p99, while the rack caught up.
 
-All runs are `bench payments --profile box --variant production` on shared AMD EPYC guests, and none had a violation. Those from `be24617c` on had a temporary patch in the generator, which also recorded latencies
-per 10 ms, and JVM logs of safepoints.
+All runs are `bench payments --profile box --variant production` on shared AMD EPYC guests, and none had a violation.
 
-## Full runs
+## 25,000/s with default settings
+
+The round's start `8b6f7cfa` and `454271ef` ran alternately on one otherwise idle guest with 32 cores, in the order of the rows. The runs of `454271ef` are full runs, with `write.claim_votes` off.
+**The start's runs are shorter and smaller** (`--scale 0.005 --warm-up 25s --duration 45s`: a tenth of the data, and 45 s instead of 300), for lack of time, so the two builds' rows are not like for like.
+
+| Build | Seed | Steal | `vcpu_wait_s` | Timely checks | Failed requests | Check p50; p99, ms | Write p50; p99, ms | Delivery p50; p99, ms | Server; generator CPU, µs | Result |
+|---|--:|--:|--:|--:|--:|---|---|---|---|---|
+| `8b6f7cfa`, short | 1904240620 | 0.26% | 10.8 | 7.6% | 240,610 | 2,408; 10,158 | 68.6; 196 | 116; 305 | 867; 263 | Failed all three limits |
+| `454271ef` | 186921150 | 1.08% | 109.4 | 99.997% | 0 | 5.4; 15.3 | 10.2; **27.8** | 33.8; 84.0 | 537; 222 | Failed write p99 |
+| `8b6f7cfa`, short | 1134674826 | 1.04% | 35.2 | 27.9% | 38,116 | 112; 10,027 | 46.3; 110 | 94.2; 274 | 849; 250 | Failed all three limits |
+| `454271ef` | 929346360 | 0.63% | 59.2 | 99.999% | 0 | 5.0; 14.0 | 9.5; **27.5** | 27.0; 64.0 | 523; 216 | Failed write p99 |
+| `8b6f7cfa`, short | 1316181290 | 0.04% | 1.1 | 72.2% | 121 | 18.2; 4,555 | 22.1; 75.3 | 72.7; 254 | 785; 220 | Failed all three limits |
+| `454271ef` | 1326093307 | 0.05% | 36.2 | 99.998% | 0 | 4.9; 10.8 | 9.3; 20.0 | 25.6; 53.0 | 520; 214 | **Passed** |
+
+Steal was under 3% in every run, so both failures of `454271ef` count. The start does not report steal, so its figure comes from `/proc/stat` over the whole command.
+`vcpu_wait_s` is how long the guest's CPUs waited for the host's, also over the whole command. The rack's return time was not recorded, because the summary script truncated that field.
+
+A full run may have 75,000 writes over 25 ms. The rack is killed at second 60 and restarted at second 180.
+
+| Seed | Late writes | Of these in seconds 180-199 | Other 20 s intervals with over 10,000 | Worst seconds (write p99, ms) |
+|--:|--:|--:|---|---|
+| 186921150 | 112,137 | 44,451 | 80-99: 17,513; 280-299: 26,707 | 190 (212), 188 (90), 223 (72), 60 (54) |
+| 929346360 | 104,250 | 65,656 | 120-139: 17,773 | 193 (182), 196 (69), 7 (60), 180 (53) |
+| 1326093307 | 22,754 | 11,185 | None | 60 (70), 9 (62), 189 (33), 194 (32) |
+
+The 20 s after the restart have the most late writes in each run, as at 40,000/s below, and both failed runs would have passed without them. The run that passed also had the least steal; three runs do not show that steal is the cause.
+
+## Earlier full runs
+
+**The runs in this and all later sections had `write.claim_votes` on**, then the only mode, so they do not count toward a rating with the present defaults.
+Those from `be24617c` on had a temporary patch in the generator, which also recorded latencies per 10 ms, and JVM logs of safepoints.
 
 | Build | Payments/s | Steal | Timely checks | Write p50; p99, ms | Server CPU, µs | Result |
 |---|--:|--:|--:|---|--:|---|
