@@ -80,7 +80,32 @@ What stands in the way now:
 1. Does admission still refuse work on idle nodes, and does a check still wait for more than one round trip?
 2. Does an index with `newest` fit, keep up with the load of 600M edges, and restart sooner than in 239 s?
 
-The cluster is that of the last run, so that the figures compare.
+The cluster is that of the last run, with 132 cores, so that the figures compare.
+
+`0dc2bc4d`, with `--schema index-newest`, 25,000 payments/s for 330 s, and a rack down for 150 s. **No request failed**, against 2% before. All 35M checked answers were right, and no promise was violated.
+The generators had 18 to 71% timely checks; the worst one lost half of its CPU to other guests. The model was not run again. Here **other** includes the tunnel.
+
+| Phase | Took | Limit, and how it was counted | Half; 90%; last | Computing | Sending | Disk | Stolen | Idle | Other | Why the last were last |
+|---|---|---|---|--:|--:|--:|--:|--:|--:|---|
+| Load, with the index following | 914 s | 190 s, as above | Loaders: 892; 914; 914 s | 41%, with in-process sending | | 4% | 17% | 23% | 15% | Waiting for others: a write waits 55 ms for its commit, and 706 ms for its in halves |
+| Payments, all racks: replica nodes | 1,625 µs each on all nodes, over the whole run | 173 µs. The model's write is 14 / 43 ms | Write p50 / p99 73 / 199 ms | 18% | 11% | 4% | 21% | 28% | 18% | Waiting for others: the claim takes 29 ms, the commit 17 and the in half 25 |
+| The same: index nodes | 65% of the checks timely | The model: check 20 / 42 ms | Check 40 / 82 ms | 31% | 10% | 0% | 19% | 29% | 11% | Waiting for others: 30 ms for the quorum round, and 0.5 ms for a lagging shard |
+| Payments, a rack down: index nodes | 59% timely | The model, at twice the rate: check 37 / 121 ms | Check 42 / 90 ms; write 74 / 191 | 34% | 12% | 0% | 7% | 35% | 12% | The same: 29 ms and 3 ms. Other guests took less than in the row above |
+| The rack returns: replica nodes | Over 160 s until each leads a shard | 5 s: 3 s, and 0.1 GB | 34 s; 110 s; not by the end | 46%, with in-process sending | | 3% | 20% | 18% | 13% | Not traced. In the run below, all took 30 to 50 s |
+| Its index node | Not ready after 160 s | About 45 s, as above | One node | Not counted | | | | | | It discarded checkpoints whose following log had expired, and copied those shards again |
+
+What stands in the way now:
+
+- **Admission and lagging shards are no longer the limit.** What remains of a check is one quorum round, and that takes 29 ms although an idle round trip takes 2. Each node's loops wait about one core-second per second for a core, while
+  a third of the cores idle and other guests take a fifth. So the next thing to try is loops that are not bound to a core, and fewer of them.
+- **A write still takes three serial stages**, each about one such round trip.
+- **An index checkpoint is useless once its log has expired.** Retention was 256 MiB per shard to fit the disks, and the checkpoints dated from the load. The index takes 19 GiB, and its checkpoints 22 GiB.
+
+A first attempt with `745492bb` and `write.claim_votes` is void as a check of answers. One node's disk reached `disk.reserve` near the end of the load, four of six loaders stopped with `STORAGE_FULL`, and the run was started without noticing.
+The checker then reported 25M wrong answers against a model of the whole data set. The run above repeated it on a complete load. Two things from it are worth following:
+
+- With a rack down for 10 minutes, no request failed, 33% of the checks were timely, and the index node was ready 174 s after its launch.
+- Index checkpoints left 1.3 GB free, far below the reserve of 5 GiB. They seem to ignore `disk.reserve`, which would matter on a node that also holds replicas.
 
 ## On `box`
 
