@@ -140,7 +140,7 @@ public final class Engine implements AutoCloseable {
             clock.getUptime(),
             schemas::getIndexLayout,
             loop -> retentionByLoop.get(loop.getIndex()).getPolicies().getPolicy().getTimeMs(),
-            diskSpace::measureSpareBytes);
+            diskSpace::measureBytesAboveReserves);
     Queries.install(node, replicas, indexService, schemas::getSchema);
     for (EngineLoop loop : node.getLoops()) {
       Replicas loopReplicas = replicas.get(loop);

@@ -236,7 +236,7 @@ public final class IndexReader implements AutoCloseable {
   }
 
   /** Returns the pinned record of {@code vertex}, which may be {@link #NO_VERTEX}, or NULL. */
-  long findRecord(int vertex) {
+  public long findRecord(int vertex) {
     if (vertex == NO_VERTEX) {
       checkOpen();
       return References.NULL;

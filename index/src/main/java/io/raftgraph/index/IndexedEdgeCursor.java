@@ -203,15 +203,6 @@ public final class IndexedEdgeCursor extends IndexedElement {
     return CodedInputStream.decodeZigZag64(list.getValue(Columns.FIRST_PROPERTY + propertyIndex));
   }
 
-  /** Appends the edge, but for its timestamp and neighbor, for {@link PartLoader#addStoredEdge}. */
-  public void writeStoredEdge(WireWriter output) {
-    int columnCount = VertexRecords.getColumnCount(getStoredLabel());
-    for (int column = Columns.EMPTY_MASK; column < columnCount; column++) {
-      output.writeVarint(list.getValue(column));
-    }
-    list.getTail().writeDelimited(output);
-  }
-
   @Override
   public int getStoredPropertyBytes() {
     return list.getTailLength();

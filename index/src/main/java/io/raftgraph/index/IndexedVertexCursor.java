@@ -57,11 +57,6 @@ public final class IndexedVertexCursor extends IndexedElement {
     return label == null ? 0 : Varints.readLong(row.array(), 1);
   }
 
-  /** Returns the row for {@link PartLoader#addStoredRow}. */
-  public Slice getStoredRow() {
-    return bytes.wrap(row);
-  }
-
   @Override
   public int getStoredPropertyBytes() {
     return row.size();

@@ -173,17 +173,11 @@ final class PartEditor implements AutoCloseable {
     if (label != null) {
       section.clear().writeByte(label.getOrdinal()).writeVarint(version);
       StoredProperties.encodeProperties(label, properties.wrap(encodedProperties), null, section);
-      putRow(id);
+      setOwner(id, true);
+      int vertex = acquireOwner();
+      getPart().rowCount += findSection(vertex, VertexRecords.ROW_SECTION) == 0 ? 1 : 0;
+      putSection(vertex, VertexRecords.ROW_SECTION);
     }
-  }
-
-  /** Stores {@link #section} as the row of {@code id}, and returns the vertex. */
-  int putRow(Slice id) {
-    setOwner(id, true);
-    int vertex = acquireOwner();
-    getPart().rowCount += findSection(vertex, VertexRecords.ROW_SECTION) == 0 ? 1 : 0;
-    putSection(vertex, VertexRecords.ROW_SECTION);
-    return vertex;
   }
 
   /**

@@ -11,7 +11,6 @@ import io.raftgraph.index.list.EdgeBuffer;
 import io.raftgraph.index.list.ListBuilder;
 import io.raftgraph.index.record.OmittedEdges;
 import io.raftgraph.index.record.VertexRecords;
-import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * {@code RowCursor} gives them. Rows that the layout does not select are ignored. The part can be
  * changed and published after {@link #finish}. It belongs to the thread of its {@link PartWriter}.
  */
-public final class PartLoader {
+public final class PartLoader implements PartWriter.Load {
   private final PartWriter part;
   private final PartStorage storage;
   private final ListBuilder builder;
@@ -77,61 +76,13 @@ public final class PartLoader {
         beginList(ownerId, edgeLabel, edgeDirection);
       }
       if (++listEdgeCount > edgeLabel.getMaxEdgeCount(edgeDirection)) {
-        addOmittedEdges(1, timestampMs);
+        omitted.addEdges(1, timestampMs);
         return;
       }
       prepareEdge(timestampMs);
       neighbors.addEncodedId(neighbor, true);
       part.index.getEditor().encodeEdge(edgeLabel, key, timestampMs, version, properties, edges);
     }
-  }
-
-  /** Adds a row that {@link IndexedVertexCursor#getStoredRow} returned for an equal layout. */
-  public void addStoredRow(Slice id, Slice storedRow) {
-    finishList();
-    try (PartEditor editor = part.beginEdit()) {
-      storedRow.writeTo(editor.section.clear());
-      moveToOwner(id);
-      ownerVertex = editor.putRow(id);
-    }
-  }
-
-  /** Opens a list for {@link #addStoredEdge}. */
-  public void beginList(Slice ownerId, IndexedLabel edgeLabel, EdgeDirection edgeDirection) {
-    finishList();
-    moveToOwner(ownerId);
-    label = edgeLabel;
-    direction = edgeDirection;
-    lastTimestampMs = Long.MAX_VALUE;
-    listEdgeCount = 0;
-    omitted.clear();
-    edges.reset(VertexRecords.getColumnCount(edgeLabel));
-  }
-
-  /**
-   * Reads what {@link IndexedEdgeCursor#writeStoredEdge} wrote for an equal layout, and appends it
-   * to the open list. {@link IndexReader#writeStoredKey} wrote {@code neighborKey}.
-   */
-  public void addStoredEdge(
-      int neighborShard,
-      Slice neighborLabel,
-      Slice neighborKey,
-      long timestampMs,
-      WireReader input) {
-    prepareEdge(timestampMs);
-    neighbors.addStoredKey(neighborShard, neighborLabel, neighborKey);
-    WireWriter tail = edges.beginEdge(timestampMs);
-    for (int column = Columns.EMPTY_MASK; column < edges.getColumnCount(); column++) {
-      edges.setValue(edges.getEdgeCount() - 1, column, input.readVarint());
-    }
-    int tailLength = input.readVarint32();
-    tail.writeRaw(input.array(), input.skip(tailLength), tailLength);
-    edges.endEdge();
-  }
-
-  /** Declares that the open list omits {@code count} edges up to {@code maxTimestampMs}. */
-  public void addOmittedEdges(long count, long maxTimestampMs) {
-    omitted.addEdges(count, maxTimestampMs);
   }
 
   /** Later calls do nothing. */
@@ -142,10 +93,21 @@ public final class PartLoader {
     }
   }
 
-  /** Ends the load of a part that is being dropped, in a time that no list's length affects. */
-  void abandon() {
+  @Override
+  public void abandon() {
     isAbandoned = true;
     finish();
+  }
+
+  private void beginList(Slice ownerId, IndexedLabel edgeLabel, EdgeDirection edgeDirection) {
+    finishList();
+    moveToOwner(ownerId);
+    label = edgeLabel;
+    direction = edgeDirection;
+    lastTimestampMs = Long.MAX_VALUE;
+    listEdgeCount = 0;
+    omitted.clear();
+    edges.reset(VertexRecords.getColumnCount(edgeLabel));
   }
 
   private void moveToOwner(Slice ownerId) {

@@ -12,6 +12,12 @@ import org.jspecify.annotations.Nullable;
  * reader. After an exception, the part must be dropped.
  */
 public final class PartWriter implements AutoCloseable {
+  /** What fills a new part, from {@link #beginLoad} to {@link #endLoad}. */
+  interface Load {
+    /** Ends the load of a part that is being dropped, in a time that no list's length affects. */
+    void abandon();
+  }
+
   /** Reclaiming reads the guards of all readers, so a publication does it only for a batch. */
   private static final int MIN_RECLAIMED_COUNT = 32;
 
@@ -28,7 +34,7 @@ public final class PartWriter implements AutoCloseable {
   private final EntryDecoder decoder = new EntryDecoder();
 
   private @Nullable PartState publishedState;
-  private @Nullable PartLoader loader;
+  private @Nullable Load loader;
   private @Nullable PartReleaser releaser;
   private int unpublishedChangeCount;
 
@@ -188,7 +194,7 @@ public final class PartWriter implements AutoCloseable {
     return index.getEditor().beginEdit(storage);
   }
 
-  void beginLoad(PartLoader newLoader) {
+  void beginLoad(Load newLoader) {
     checkWritable();
     if (publishedState != null || storage.rowCount + storage.halfCount > 0) {
       throw new IllegalStateException("only a new part can be loaded");
@@ -201,7 +207,7 @@ public final class PartWriter implements AutoCloseable {
   }
 
   @SuppressWarnings("ReferenceEquality")
-  boolean isLoadedBy(PartLoader candidate) {
+  boolean isLoadedBy(Load candidate) {
     return loader == candidate && !isClosed;
   }
 

@@ -9,14 +9,19 @@ final class CheckpointFiles {
   static final String PATH = "part";
   static final byte[] METADATA = {1, 2, 3};
 
+  // So low that most files have several blocks, and restart their numbers.
+  private static final int BLOCK_BYTES = 8 << 10;
+  private static final int MAX_NUMBERED_VERTEX_COUNT = 50;
+
   private CheckpointFiles() {}
 
   /** Runs {@code interruption} between the steps. */
   static void writePart(TraversalIndex index, int shard, FileSystem files, Runnable interruption) {
-    try (PartCheckpoint checkpoint = new PartCheckpoint(index, shard);
+    try (PartCheckpoint checkpoint =
+            new PartCheckpoint(index, shard, BLOCK_BYTES, MAX_NUMBERED_VERTEX_COUNT);
         ChecksummedFileWriter output = new ChecksummedFileWriter(files, PATH, 16 << 10)) {
       checkpoint.writeHeader(output, METADATA);
-      while (!checkpoint.writeRows(output, 1000)) {
+      while (!checkpoint.writeBlock(output)) {
         interruption.run();
       }
       output.commit();
@@ -28,7 +33,7 @@ final class CheckpointFiles {
     try (CheckpointLoader loader = new CheckpointLoader(files, PATH)) {
       LoadStatus status = LoadStatus.IN_PROGRESS;
       while (status == LoadStatus.IN_PROGRESS) {
-        status = loader.loadRows(part, 1000);
+        status = loader.loadItems(part, 30);
       }
       if (status != LoadStatus.COMPLETE) {
         throw new IllegalStateException("the load ended with " + status);

@@ -63,7 +63,7 @@ final class CheckpointTest {
       assertThat(loader.matches(target, 0)).isTrue();
       assertThat(loader.matches(target, 1)).isFalse();
       assertThat(loader.matches(moreShards, 0)).isFalse();
-      assertThatThrownBy(() -> loader.loadRows(otherLayout.createPart(0), 1))
+      assertThatThrownBy(() -> loader.loadItems(otherLayout.createPart(0), 1))
           .hasMessageContaining("another shard or layout");
     }
   }

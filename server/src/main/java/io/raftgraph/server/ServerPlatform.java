@@ -76,6 +76,11 @@ final class ServerPlatform implements Platform {
     this.registry = registry;
     this.walThread = new WalThread(registry, loops.get(0).getPacer());
 
+    // A restart loads and replays in these pools, also on the cores that have no loop.
+    int threadCount =
+        Math.max(
+            MIN_POOL_THREADS,
+            Math.clamp(Runtime.getRuntime().availableProcessors(), loops.size(), 2 * loops.size()));
     for (Pool pool : Pool.values()) {
       ThreadFactory factory =
           Thread.ofPlatform()
@@ -90,7 +95,7 @@ final class ServerPlatform implements Platform {
       pools.put(
           pool,
           Executors.newFixedThreadPool(
-              Math.max(MIN_POOL_THREADS, loops.size()),
+              threadCount,
               worker ->
                   factory.newThread(
                       () -> {

@@ -17,7 +17,7 @@ import io.raftgraph.protocol.v1.TraversalIndexStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongSupplier;
+import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +53,7 @@ public final class IndexService {
   /**
    * @param declaredLayout returns that of the newest schema that the node knows
    * @param retentionTimeMs is called on its argument
-   * @param spareDiskBytes may block
+   * @param measureBytesAboveReserves gets a number of disk reserves, and may block
    */
   public IndexService(
       Node node,
@@ -62,16 +62,18 @@ public final class IndexService {
       UptimeClock uptime,
       Supplier<IndexLayout> declaredLayout,
       ToLongFunction<EngineLoop> retentionTimeMs,
-      LongSupplier spareDiskBytes) {
+      IntToLongFunction measureBytesAboveReserves) {
     this.node = node;
     this.declaredLayout = declaredLayout;
     this.retentionTimeMs = retentionTimeMs;
     Settings settings = node.getConfig().settings();
     EngineLoop controlLoop = node.getControlLoop();
-    long loopRate = Math.ceilDiv(settings.get(IndexSettings.BUILD_RATE), node.getLoops().size());
     int pageBytes = (int) Math.min(MAX_PAGE_BYTES, settings.get(IndexSettings.PAGE_SIZE));
     source = new FeedSource(node, replicas);
     long checkpointRate = settings.get(ShardSettings.CHECKPOINT_RATE);
+    boolean holdsReplicas = settings.get(IndexSettings.HOLDS_REPLICAS);
+    // With a second reserve, checkpoints are deleted before growing replicas are suspended.
+    int reserveCount = holdsReplicas ? 2 : 1;
     checkpointer =
         new IndexCheckpointer(
             controlLoop,
@@ -79,12 +81,13 @@ public final class IndexService {
             new IndexCheckpointer.Rates(
                 Math.max(checkpointRate, settings.get(IndexSettings.BUILD_RATE)),
                 checkpointRate,
-                settings.get(IndexSettings.HOLDS_REPLICAS)),
-            spareDiskBytes);
+                holdsReplicas),
+            () -> measureBytesAboveReserves.applyAsLong(reserveCount));
     checkpointIntervalNs = settings.get(IndexSettings.CHECKPOINT_INTERVAL).toNanos();
     boolean isIndexNode = settings.get(IndexSettings.IS_INDEX_NODE);
+    HistoryHandler.install(
+        node, replicas, source, scheduler, settings.get(IndexSettings.BUILD_RATE), pageBytes);
     for (EngineLoop loop : node.getLoops()) {
-      HistoryHandler.install(loop, replicas.get(loop), source, scheduler, loopRate, pageBytes);
       readsByLoop.add(new IndexReads(loop));
       if (isIndexNode) {
         indexLoops.add(new IndexLoop(loop, readsByLoop.getLast(), () -> getErasureTimeoutNs(loop)));

@@ -25,7 +25,7 @@ public final class IndexSettings {
       Setting.ofSize(
               "index.build.rate",
               "256MiB",
-              "Per node and second: the rows and log entries that it reads for the traversal indexes that are being built, and as much for the ready ones. An index node also writes its first checkpoints at this rate.")
+              "Per node and second: the rows and log entries that it reads for the traversal indexes that are being built, and as much for the ready ones. An index node also writes missing and overdue checkpoints at this rate.")
           .requirePositive();
   public static final Setting<Long> PAGE_SIZE =
       Setting.ofSize(

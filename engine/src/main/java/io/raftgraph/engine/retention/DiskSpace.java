@@ -94,7 +94,12 @@ public final class DiskSpace {
 
   /** Like {@link #getSpareBytes}, but not sampled. Blocks. */
   public long measureSpareBytes() {
-    return Math.max(0, fileSystem.getFreeBytes() - getReserveBytes());
+    return Math.max(0, measureBytesAboveReserves(1));
+  }
+
+  /** Returns the free space less {@code reserveCount} reserves, which may be negative. Blocks. */
+  public long measureBytesAboveReserves(int reserveCount) {
+    return fileSystem.getFreeBytes() - reserveCount * getReserveBytes();
   }
 
   /** Sets the size of the largest snapshot that a replica of {@code loop} would write now. */

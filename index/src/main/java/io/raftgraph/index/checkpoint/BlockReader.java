@@ -51,7 +51,7 @@ final class BlockReader {
 
   private void readChunk() {
     if (nextChunkIndex == table.getChunkCount()) {
-      throw new CorruptFileException(path, "the content ends before its last record");
+      throw new CorruptFileException(path, "the content ends before its last item");
     }
     chunk.clear().limit(table.getChunkLength(nextChunkIndex));
     file.read(table.getChunkOffset(nextChunkIndex), chunk);

@@ -1,38 +1,32 @@
 package io.raftgraph.index.checkpoint;
 
 /**
- * The content of a checkpoint file, which {@code ChecksummedFileWriter} covers with checksums. It
- * has no vertex ids and no addresses, so each part is written and loaded by itself.
+ * The content of a checkpoint file, which {@code ChecksummedFileWriter} covers with checksums.
+ * Records and leaves have their form in memory, but name a vertex by its number in this file. The
+ * file has no vertex ids and no addresses, so each part is written and loaded by itself.
  *
  * <pre>
  * content = (length:i32 block)*
  * first block = magic:i32 version:u8 shard:varint shardCount:varint delimited layout
  *               appliedIndex:i64 delimited metadata
- * other block = record*, of which the file's last is the only END
- * record  = OWNER vertex | ROW delimited stored row | LIST ordinal of the label:u8 isIn:u8
- *         | EDGE previous timestamp minus this one:varint, neighbor's shard:varint vertex,
- *           stored edge
- *         | OMITTED count:varint maxTimestamp:i64 | END
- * vertex  = number of the label:varint, delimited label if the number is new, stored key
+ * other block = resetsNumbers:u8 vertexCount:varint vertex* item*; the file's last item is END
+ * vertex  = shard:varint, number of the label:varint, delimited label if that is new, stored key
+ * item    = RECORD number of the owner:varint length:i32 record without its trees
+ *         | TREE sectionId:u8 hasIdentities:u8 | LEAF length:i32 leaf | END
  * </pre>
  *
- * ROW and LIST belong to the last OWNER, and EDGE and OMITTED to the last LIST, whose previous
- * timestamp is 0. The version also covers stored rows, edges and keys. A file of another version is
+ * Each vertex gets the next number, from 0 on. TREE belongs to the last RECORD, and LEAF to the
+ * last TREE. The version also covers records, leaves and stored keys. A file of another version is
  * not converted, because the index can be built again from the shards.
  */
 final class CheckpointFormat {
   static final int MAGIC = 0x58494752;
-  static final int VERSION = 1;
+  static final int VERSION = 2;
 
-  static final int OWNER = 1;
-  static final int ROW = 2;
-  static final int LIST = 3;
-  static final int EDGE = 4;
-  static final int END = 5;
-  static final int OMITTED = 6;
-
-  /** A block ends with the record that reaches this size. */
-  static final int BLOCK_BYTES = 64 << 10;
+  static final int RECORD = 1;
+  static final int TREE = 2;
+  static final int LEAF = 3;
+  static final int END = 4;
 
   private CheckpointFormat() {}
 }

@@ -1,18 +1,13 @@
 package io.raftgraph.index.checkpoint;
 
-import io.raftgraph.graph.schema.IndexLayout;
-import io.raftgraph.graph.schema.IndexedLabel;
-import io.raftgraph.graph.store.EdgeDirection;
 import io.raftgraph.graph.store.KeyCodec;
 import io.raftgraph.graph.store.Slice;
-import io.raftgraph.graph.store.VertexIds;
 import io.raftgraph.index.LoadStatus;
-import io.raftgraph.index.PartLoader;
 import io.raftgraph.index.PartWriter;
+import io.raftgraph.index.RecordLoader;
 import io.raftgraph.index.TraversalIndex;
 import io.raftgraph.protocol.wire.MalformedDataException;
 import io.raftgraph.protocol.wire.WireReader;
-import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.storage.file.CorruptFileException;
 import io.raftgraph.storage.file.FileSystem;
 import io.raftgraph.storage.file.StorageFile;
@@ -23,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Loads a file of {@link PartCheckpoint} into a new part, in steps. The constructor and {@link
- * #loadRows} block, and throw {@link CorruptFileException} for a damaged file or another version.
- * The caller then drops the part. One thread at a time uses it.
+ * #loadItems} block, and throw {@link CorruptFileException} for a damaged file or another version.
+ * The caller then closes it and drops the part. One thread at a time uses it.
  */
 public final class CheckpointLoader implements AutoCloseable {
   private final String path;
@@ -39,13 +34,9 @@ public final class CheckpointLoader implements AutoCloseable {
   private final byte[] metadata;
 
   private final List<Slice> vertexLabels = new ArrayList<>();
-  private final WireWriter keyBuffer = new WireWriter();
-  private final WireWriter ownerBuffer = new WireWriter();
-  private final Slice owner = new Slice();
   private final Slice bytes = new Slice();
 
-  private @Nullable PartLoader loader;
-  private long timestampMs;
+  private @Nullable RecordLoader loader;
   private boolean isComplete;
 
   public CheckpointLoader(FileSystem fileSystem, String path) {
@@ -88,19 +79,19 @@ public final class CheckpointLoader implements AutoCloseable {
   }
 
   /** Each call gets the same new {@code part}, which the file {@link #matches}. */
-  public LoadStatus loadRows(PartWriter part, int maxRowCount) {
+  public LoadStatus loadItems(PartWriter part, int maxItemCount) {
     if (loader == null) {
       if (!matches(part.getIndex(), part.getShard())) {
         throw new IllegalArgumentException(path + " is of another shard or layout than the part");
       }
-      loader = new PartLoader(part);
+      loader = new RecordLoader(part);
     }
-    if (!isComplete && loader.isIndexFull()) {
+    if (!isComplete && part.getIndex().isFull()) {
       return LoadStatus.MEMORY_LIMIT;
     }
     try {
-      for (int count = 0; count < maxRowCount && !isComplete; count++) {
-        loadRecord(loader, part.getIndex().getLayout());
+      for (int count = 0; count < maxItemCount && !isComplete; count++) {
+        loadItem(loader);
       }
     } catch (MalformedDataException e) {
       throw toCorruption(path, e);
@@ -110,6 +101,9 @@ public final class CheckpointLoader implements AutoCloseable {
 
   @Override
   public void close() {
+    if (loader != null) {
+      loader.abandon();
+    }
     file.close();
   }
 
@@ -117,36 +111,37 @@ public final class CheckpointLoader implements AutoCloseable {
     return new CorruptFileException(path, String.valueOf(problem.getMessage()));
   }
 
-  private void loadRecord(PartLoader target, IndexLayout layout) {
+  private void loadItem(RecordLoader target) {
     if (!input.hasRemaining()) {
       blocks.readBlock(input);
+      loadVertices(target);
     }
     int kind = input.readByte();
     switch (kind) {
-      case CheckpointFormat.EDGE -> {
-        timestampMs -= input.readVarint();
-        int neighborShard = input.readVarint32();
-        target.addStoredEdge(neighborShard, readLabel(), readStoredKey(), timestampMs, input);
-      }
-      case CheckpointFormat.LIST -> {
-        IndexedLabel label = layout.getEdgeLabels().get(input.readByte());
-        target.beginList(owner, label, input.readBoolean() ? EdgeDirection.IN : EdgeDirection.OUT);
-        timestampMs = 0;
-      }
-      case CheckpointFormat.OWNER -> {
-        Slice label = readLabel();
-        Slice key = KeyCodec.decodeKey(input.array(), readStoredKey().offset(), keyBuffer, bytes);
-        VertexIds.write(label, key, ownerBuffer.clear());
-        owner.wrap(ownerBuffer);
-      }
-      case CheckpointFormat.OMITTED -> target.addOmittedEdges(input.readVarint(), input.readLong());
-      case CheckpointFormat.ROW -> target.addStoredRow(owner, bytes.readDelimited(input));
+      case CheckpointFormat.RECORD -> target.addRecord(input.readVarint32(), readObject());
+      case CheckpointFormat.TREE -> target.beginTree(input.readByte(), input.readBoolean());
+      case CheckpointFormat.LEAF -> target.addLeaf(readObject());
       case CheckpointFormat.END -> {
         target.finish();
         isComplete = true;
       }
-      default -> throw new MalformedDataException("record kind " + kind + " is unknown");
+      default -> throw new MalformedDataException("item kind " + kind + " is unknown");
     }
+  }
+
+  private void loadVertices(RecordLoader target) {
+    if (input.readBoolean()) {
+      target.resetNumbers();
+    }
+    for (int count = input.readVarint32(); count > 0; count--) {
+      target.addVertex(input.readVarint32(), readLabel(), readStoredKey());
+    }
+    target.acquireVertices();
+  }
+
+  private Slice readObject() {
+    int length = input.readInt();
+    return bytes.wrap(input.array(), input.skip(length), length);
   }
 
   private Slice readLabel() {

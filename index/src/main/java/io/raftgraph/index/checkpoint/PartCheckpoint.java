@@ -2,22 +2,18 @@ package io.raftgraph.index.checkpoint;
 
 import static io.raftgraph.index.IndexReader.NO_VERTEX;
 
-import io.raftgraph.graph.schema.IndexedLabel;
-import io.raftgraph.graph.store.EdgeDirection;
-import io.raftgraph.graph.store.Slice;
 import io.raftgraph.index.IndexReader;
-import io.raftgraph.index.IndexedEdgeCursor;
-import io.raftgraph.index.IndexedVertexCursor;
 import io.raftgraph.index.TraversalIndex;
-import io.raftgraph.index.record.OmittedEdges;
+import io.raftgraph.index.list.ListFormat;
+import io.raftgraph.index.list.StoredLeaves;
+import io.raftgraph.index.memory.NativeBytes;
+import io.raftgraph.index.memory.References;
+import io.raftgraph.index.record.VertexRecords;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,47 +21,45 @@ import org.jspecify.annotations.Nullable;
  * closed, that part reuses no memory. One thread at a time uses it.
  */
 public final class PartCheckpoint implements AutoCloseable {
-  private static final int PREFETCHED_EDGE_COUNT = 32;
+  private static final int BLOCK_BYTES = 64 << 10;
 
-  private record ListKind(IndexedLabel label, EdgeDirection direction) {}
+  /** Bounds the heap of a write to 64 MiB, and that of a load to 32 MiB. */
+  private static final int MAX_NUMBERED_VERTEX_COUNT = 4_000_000;
 
   private final TraversalIndex index;
   private final int shard;
+  private final int blockBytes;
   private final IndexReader reader;
-  private final IndexedVertexCursor row;
-  private final IndexedEdgeCursor edges;
-
-  /** Runs ahead of {@link #edges}, so that the cache misses of the neighbors' keys overlap. */
-  private final IndexedEdgeCursor lookahead;
-
-  private final int[] neighbors = new int[PREFETCHED_EDGE_COUNT];
-  private final List<ListKind> listKinds = new ArrayList<>();
-  private final Map<Slice, Integer> numbersByLabel = new HashMap<>();
-  private final WireWriter block = new WireWriter().writeInt(0);
-  private final WireWriter storedKey = new WireWriter();
+  private final VertexNumbering numbering;
+  private final IntUnaryOperator getNumber;
+  private final StoredLeaves leaves = new StoredLeaves();
+  private final WireWriter block = new WireWriter();
+  private final WireWriter items = new WireWriter();
 
   private int vertex = NO_VERTEX;
-  private int nextListIndex;
-  private long remainingEdgeCount;
-  private int prefetchedCount;
-  private long previousTimestampMs;
+  private long record = References.NULL;
+
+  /** The trees before this section of {@link #record} are written or open. */
+  private int nextSectionIndex;
+
   private boolean isComplete;
 
   public PartCheckpoint(TraversalIndex index, int shard) {
+    this(index, shard, BLOCK_BYTES, MAX_NUMBERED_VERTEX_COUNT);
+  }
+
+  /**
+   * A block ends with the item that reaches {@code blockBytes}. The keys of vertices are repeated
+   * after about {@code maxNumberedVertexCount} distinct ones.
+   */
+  public PartCheckpoint(
+      TraversalIndex index, int shard, int blockBytes, int maxNumberedVertexCount) {
+    this.blockBytes = blockBytes;
     this.index = index;
     this.shard = shard;
-    for (EdgeDirection direction : EdgeDirection.values()) {
-      for (IndexedLabel label : index.getLayout().getEdgeLabels()) {
-        if (label.hasDirection(direction)) {
-          listKinds.add(new ListKind(label, direction));
-        }
-      }
-    }
-    nextListIndex = listKinds.size();
     reader = index.createShardReader(shard);
-    row = new IndexedVertexCursor(reader);
-    edges = new IndexedEdgeCursor(reader);
-    lookahead = new IndexedEdgeCursor(reader);
+    numbering = new VertexNumbering(reader, maxNumberedVertexCount);
+    getNumber = numbering::getNumber;
     reader.begin();
   }
 
@@ -84,27 +78,26 @@ public final class PartCheckpoint implements AutoCloseable {
 
   /** Starts the file. {@link CheckpointLoader#getMetadata} returns {@code metadata}. */
   public void writeHeader(OutputStream output, byte[] metadata) {
-    block.writeInt(CheckpointFormat.MAGIC).writeByte(CheckpointFormat.VERSION);
+    block.clear().writeInt(0).writeInt(CheckpointFormat.MAGIC).writeByte(CheckpointFormat.VERSION);
     block.writeVarint(shard).writeVarint(index.getShardCount());
     block.writeBytes(index.getLayout().getSchema().toByteArray());
     block.writeLong(getAppliedIndex()).writeBytes(metadata);
     flushBlock(output);
   }
 
-  /** Writes about {@code maxRowCount} rows and edges, and returns whether the file is complete. */
-  public boolean writeRows(OutputStream output, int maxRowCount) {
-    for (int count = 0; count < maxRowCount && !isComplete; count++) {
-      if (remainingEdgeCount > 0) {
-        writeEdge();
-      } else if (nextListIndex < listKinds.size()) {
-        openList(listKinds.get(nextListIndex++));
+  /** Writes the next block of records and leaves, and returns whether it was the last. */
+  public boolean writeBlock(OutputStream output) {
+    while (!isComplete && items.size() < blockBytes) {
+      if (leaves.hasNextLeaf() || openNextTree()) {
+        int start = items.writeByte(CheckpointFormat.LEAF).reserve(Integer.BYTES);
+        leaves.writeNextLeaf(getNumber, items);
+        setLength(start);
       } else {
-        writeNextVertex();
-      }
-      if (isComplete || block.size() >= CheckpointFormat.BLOCK_BYTES) {
-        flushBlock(output);
+        writeNextRecord();
       }
     }
+    numbering.writeNewVertices(block.clear().writeInt(0));
+    flushBlock(output);
     return isComplete;
   }
 
@@ -113,72 +106,64 @@ public final class PartCheckpoint implements AutoCloseable {
     reader.close();
   }
 
-  private void writeNextVertex() {
+  private void writeNextRecord() {
     vertex = reader.findNextVertex(shard, vertex);
     if (vertex == NO_VERTEX) {
-      block.writeByte(CheckpointFormat.END);
+      items.writeByte(CheckpointFormat.END);
       isComplete = true;
       return;
     }
-    block.writeByte(CheckpointFormat.OWNER);
-    writeVertex(vertex);
-    if (row.find(vertex)) {
-      row.getStoredRow().writeDelimited(block.writeByte(CheckpointFormat.ROW));
-    }
-    nextListIndex = 0;
-  }
-
-  private void openList(ListKind kind) {
-    remainingEdgeCount = edges.open(vertex, kind.label(), kind.direction()).degree();
-    OmittedEdges omitted = edges.getOmittedEdges();
-    if (remainingEdgeCount > 0 || omitted.getCount() > 0) {
-      lookahead.open(vertex, kind.label(), kind.direction());
-      block.writeByte(CheckpointFormat.LIST).writeByte(kind.label().getOrdinal());
-      block.writeBoolean(kind.direction() == EdgeDirection.IN);
-      previousTimestampMs = 0;
-    }
-    if (omitted.getCount() > 0) {
-      block.writeByte(CheckpointFormat.OMITTED).writeVarint(omitted.getCount());
-      block.writeLong(omitted.getMaxTimestampMs());
-    }
-  }
-
-  private void writeEdge() {
-    if (prefetchedCount == 0) {
-      while (prefetchedCount < neighbors.length && lookahead.next()) {
-        neighbors[prefetchedCount++] = lookahead.neighbor();
+    record = reader.findRecord(vertex);
+    nextSectionIndex = 0;
+    items.writeByte(CheckpointFormat.RECORD).writeVarint(numbering.getNumber(vertex));
+    int start = items.reserve(Integer.BYTES);
+    VertexRecords.writeDirectoryWithoutTrees(record, items);
+    for (int section = 0; section < VertexRecords.getSectionCount(record); section++) {
+      int sectionId = VertexRecords.getSectionId(record, section);
+      long address = VertexRecords.getSectionAddress(record, section);
+      if (!VertexRecords.isListSection(sectionId)) {
+        NativeBytes.appendRange(address, VertexRecords.getSectionLength(record, section), items);
+      } else if (!ListFormat.isTree(address)) {
+        leaves.openList(address, getColumnCount(sectionId));
+        leaves.writeNextLeaf(getNumber, items);
       }
-      reader.prefetchKeys(neighbors, 0, prefetchedCount);
     }
-    prefetchedCount--;
-    remainingEdgeCount--;
-    edges.next();
-    block.writeByte(CheckpointFormat.EDGE).writeVarint(previousTimestampMs - edges.timestampMs());
-    previousTimestampMs = edges.timestampMs();
-    block.writeVarint(reader.getShard(edges.neighbor()));
-    writeVertex(edges.neighbor());
-    edges.writeStoredEdge(block);
+    setLength(start);
   }
 
-  private void writeVertex(int id) {
-    Slice label = reader.writeStoredKey(id, storedKey.clear());
-    Integer number = numbersByLabel.get(label);
-    if (number != null) {
-      block.writeVarint(number);
-    } else {
-      label.writeDelimited(block.writeVarint(numbersByLabel.size()));
-      numbersByLabel.put(label.copy(), numbersByLabel.size());
+  /** Returns false if {@link #record} has no further tree. */
+  private boolean openNextTree() {
+    while (nextSectionIndex < VertexRecords.getSectionCount(record)) {
+      int section = nextSectionIndex++;
+      if (VertexRecords.isTreeSection(record, section)) {
+        int sectionId = VertexRecords.getSectionId(record, section);
+        long tree = VertexRecords.getSectionAddress(record, section);
+        items.writeByte(CheckpointFormat.TREE).writeByte(sectionId);
+        items.writeBoolean(ListFormat.hasIdentities(tree));
+        leaves.openList(tree, getColumnCount(sectionId));
+        return true;
+      }
     }
-    block.writeRaw(storedKey.array(), 0, storedKey.size());
+    return false;
   }
 
+  private int getColumnCount(int sectionId) {
+    return VertexRecords.getColumnCount(VertexRecords.getListLabel(index.getLayout(), sectionId));
+  }
+
+  private void setLength(int lengthOffset) {
+    items.setInt(lengthOffset, items.size() - lengthOffset - Integer.BYTES);
+  }
+
+  /** Writes {@link #block}, which starts with space for its length, and then {@link #items}. */
   private void flushBlock(OutputStream output) {
-    block.setInt(0, block.size() - Integer.BYTES);
+    block.setInt(0, block.size() - Integer.BYTES + items.size());
     try {
       output.write(block.array(), 0, block.size());
+      output.write(items.array(), 0, items.size());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    block.clear().writeInt(0);
+    items.clear();
   }
 }

@@ -68,6 +68,11 @@ public final class DictionaryCursor {
     }
   }
 
+  /** Adds {@code count} references to a vertex to which the caller holds one. */
+  public void addReferences(int vertex, int count) {
+    UnsafeApi.getAndAddInt(null, getSlotAddress(vertex) + KeySlots.INLINE_BYTES, count);
+  }
+
   public void prefetchKey(int vertex) {
     long slot = getSlotAddress(vertex);
     loadedSum += UnsafeApi.getByte(slot) + UnsafeApi.getByte(slot + KeySlots.SLOT_BYTES - 1);

@@ -23,11 +23,13 @@ public final class ListBuilder {
   /** Appends at least one edge to the list. */
   public void addEdges(EdgeBuffer edges) {
     tree.storeLeaves(edges, 0, edges.getEdgeCount());
-    int height = 0;
-    while (tree.getLevel(height).getEntryCount() >= ListFormat.MAX_CHILD_COUNT) {
-      tree.storeParents(height++);
-    }
-    maxHeight = Math.max(maxHeight, height);
+    storeFullLevels();
+  }
+
+  /** Appends {@code leaf}, an object of the arena, to the list. */
+  public void addLeaf(long leaf, long newestTimestampMs, int edgeCount) {
+    tree.getLevel(0).addEntry(leaf, newestTimestampMs, edgeCount);
+    storeFullLevels();
   }
 
   /** Appends the list, which ends with {@code lastEdges}, to {@code output}. */
@@ -36,6 +38,11 @@ public final class ListBuilder {
       return;
     }
     tree.storeLeaves(lastEdges, 0, lastEdges.getEdgeCount());
+    finishTree(output);
+  }
+
+  /** Appends the list, which has at least one leaf, to {@code output}. */
+  public void finishTree(WireWriter output) {
     for (int height = 0; height < maxHeight; height++) {
       tree.storeParents(height);
     }
@@ -44,5 +51,13 @@ public final class ListBuilder {
     ListFormat.writeTree(root.getChild(0), height, root.getEdgeCount(0), false, output);
     root.clear();
     maxHeight = -1;
+  }
+
+  private void storeFullLevels() {
+    int height = 0;
+    while (tree.getLevel(height).getEntryCount() >= ListFormat.MAX_CHILD_COUNT) {
+      tree.storeParents(height++);
+    }
+    maxHeight = Math.max(maxHeight, height);
   }
 }

@@ -50,7 +50,7 @@ public final class ListFormat {
     return list != 0 && isTree(list) && UnsafeApi.getByte(list + IDENTITIES_OFFSET) != 0;
   }
 
-  /** Only the writer reads this flag, so it sets it in place. */
+  /** No read depends on this flag, so the writer sets it in place. */
   public static void markIdentities(long tree) {
     UnsafeApi.putByte(tree + IDENTITIES_OFFSET, (byte) 1);
   }

@@ -119,6 +119,16 @@ public final class RecordTable {
     }
   }
 
+  /**
+   * Sets the first record of {@code vertex} in a part that was never published, and takes over a
+   * reference to that vertex from the caller.
+   */
+  public void putFirstRecord(int vertex, int index, long record) {
+    heads.ensurePageCount(index / WORDS_PER_PAGE + 1);
+    hasUnpublishedChanges = true;
+    setHead(vertex, index, record);
+  }
+
   /** Replaces the latest record of a vertex by an equal one, for readers of all its versions. */
   public void relocateRecord(int index, long copy) {
     long head = readHead(index);

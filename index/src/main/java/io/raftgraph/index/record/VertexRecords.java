@@ -4,6 +4,7 @@ import io.raftgraph.graph.schema.IndexLayout;
 import io.raftgraph.graph.schema.IndexedLabel;
 import io.raftgraph.graph.store.EdgeDirection;
 import io.raftgraph.index.list.Columns;
+import io.raftgraph.index.list.ListFormat;
 import io.raftgraph.index.memory.NativeBytes;
 import io.raftgraph.index.memory.ObjectArena;
 import io.raftgraph.index.memory.References;
@@ -16,7 +17,7 @@ import org.agrona.UnsafeApi;
  *
  * <pre>
  * record  = sectionCount:u8 (sectionId:u8 endOffset:u24)* section*, by ascending id
- * section = row | list as in {@link io.raftgraph.index.list.ListFormat} | {@link OmittedEdges}
+ * section = row | list as in {@link ListFormat} | {@link OmittedEdges}
  * row     = ordinal of the label:u8 version:varint entries as in {@link StoredProperties}
  * </pre>
  */
@@ -81,6 +82,28 @@ public final class VertexRecords {
   public static long findSection(long record, int sectionId) {
     int index = searchSection(record, sectionId);
     return index < 0 ? 0 : getSectionAddress(record, index);
+  }
+
+  /** Returns whether the section at {@code index} is a list whose leaves are other objects. */
+  public static boolean isTreeSection(long record, int index) {
+    return isListSection(getSectionId(record, index))
+        && ListFormat.isTree(getSectionAddress(record, index));
+  }
+
+  /** Appends the directory of a record that has all sections of {@code record} but its trees. */
+  public static void writeDirectoryWithoutTrees(long record, WireWriter output) {
+    int count = 0;
+    for (int index = 0; index < getSectionCount(record); index++) {
+      count += isTreeSection(record, index) ? 0 : 1;
+    }
+    output.writeByte(count);
+    int endOffset = 1 + Integer.BYTES * count;
+    for (int index = 0; index < getSectionCount(record); index++) {
+      if (!isTreeSection(record, index)) {
+        endOffset += getSectionLength(record, index);
+        output.writeInt((endOffset << 8) | getSectionId(record, index));
+      }
+    }
   }
 
   /**

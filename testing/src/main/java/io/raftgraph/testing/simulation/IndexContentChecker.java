@@ -20,6 +20,7 @@ import io.raftgraph.protocol.v1.NodeInfo;
 import io.raftgraph.protocol.v1.PropertyMap;
 import io.raftgraph.protocol.v1.TraversalIndexStatus;
 import io.raftgraph.protocol.wire.WireWriter;
+import io.raftgraph.storage.file.ChecksummedFileWriter;
 import io.raftgraph.testing.history.PromiseViolation;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -38,7 +39,10 @@ final class IndexContentChecker {
 
   private IndexContentChecker() {}
 
-  /** Lists the indexes that are not ready, have an earlier layout, or lack a committed entry. */
+  /**
+   * Lists the indexes that are not ready, have an earlier layout, or lack a committed entry or a
+   * checkpoint.
+   */
   static List<String> findUnmetConditions(SimulatedCluster cluster) {
     List<String> unmetConditions = new ArrayList<>();
     for (SimulatedProcess process : listIndexNodes(cluster)) {
@@ -60,6 +64,9 @@ final class IndexContentChecker {
                                           == cluster.observer.getLastIndex(shard)));
       if (!isCurrent && status.getState() != TraversalIndexStatus.State.UNDECLARED) {
         unmetConditions.add("the index of " + process.machine + " is behind: " + status);
+      }
+      if (isCurrent && countCheckpoints(process) != cluster.profile.shardCount()) {
+        unmetConditions.add(process.machine + " lacks a checkpoint of its index");
       }
     }
     return unmetConditions;
@@ -91,6 +98,12 @@ final class IndexContentChecker {
                 return true;
               });
     }
+  }
+
+  private static long countCheckpoints(SimulatedProcess process) {
+    return process.machine.disk.list("traversal-index").stream()
+        .filter(name -> !name.endsWith(ChecksummedFileWriter.TEMPORARY_SUFFIX))
+        .count();
   }
 
   private static List<SimulatedProcess> listIndexNodes(SimulatedCluster cluster) {

@@ -25,13 +25,14 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 
 /**
  * Measures the memory of a traversal index with the {@code production} workload, and the time of
- * applies, checks and checkpoints on one thread. The arguments are a scratch directory, the scale,
- * a seed, and optionally {@code paid} to index whole payments too, and the number of each card's
- * newest ones.
+ * applies and checks on one thread, and of checkpoints on all cores. The arguments are a scratch
+ * directory, the scale, a seed, and optionally {@code paid} to index whole payments too, and the
+ * number of each card's newest ones.
  */
 public final class IndexStoreBenchmark {
   private static final String SCHEMA =
@@ -63,7 +64,6 @@ public final class IndexStoreBenchmark {
   private static final int BATCHES_PER_MAINTENANCE = 32;
   private static final int ROUND_BATCH_COUNT = 1500;
   private static final int ROUND_COUNT = Integer.getInteger("rounds", 5);
-  private static final int CHECKPOINT_SHARD_COUNT = 6;
 
   private interface CheckRunner {
     void runCheck(RiskCheck check, Slice cardId, Slice accountId);
@@ -112,9 +112,7 @@ public final class IndexStoreBenchmark {
       benchmark.runCatchUp();
     }
     benchmark.printMemory("after " + benchmark.nextPayment + " payments");
-    for (int shard = 0; shard < CHECKPOINT_SHARD_COUNT; shard++) {
-      benchmark.reloadPart(Path.of(arguments[0]), shard);
-    }
+    benchmark.reloadIndex(Path.of(arguments[0]));
   }
 
   private void printMemory(String phase) {
@@ -213,36 +211,64 @@ public final class IndexStoreBenchmark {
     return getCpuTimeNs() - startNs;
   }
 
-  private void reloadPart(Path directory, int shard) throws IOException {
+  /** Writes all parts, and loads them into an empty index, as a restart does. */
+  private void reloadIndex(Path directory) throws IOException {
     LocalFileSystem files = new LocalFileSystem(directory);
-    long startNs = getCpuTimeNs();
+    measureParts("write", shard -> writePart(files, shard));
+    long fileBytes = 0;
+    for (int shard = 0; shard < SHARD_COUNT; shard++) {
+      fileBytes += Files.size(directory.resolve("part-" + shard));
+    }
+    System.out.printf("checkpoints: %d MB%n", fileBytes / 1_000_000);
+    try (TraversalIndex loaded =
+        new TraversalIndex(index.getLayout(), SHARD_COUNT, Long.MAX_VALUE)) {
+      measureParts("load", shard -> loadPart(files, loaded.createPart(shard)));
+      System.out.printf("loaded index: %d MB%n", loaded.getMemoryBytes() / 1_000_000);
+    }
+    files.list("").forEach(files::delete);
+  }
+
+  private void measureParts(String phase, IntConsumer processShard) {
+    long startNs = System.nanoTime();
+    long cpuTimeNs =
+        IntStream.range(0, SHARD_COUNT)
+            .parallel()
+            .mapToLong(
+                shard -> {
+                  long shardStartNs = getCpuTimeNs();
+                  processShard.accept(shard);
+                  return getCpuTimeNs() - shardStartNs;
+                })
+            .sum();
+    System.out.printf(
+        "%s: %.1f s, %.1f CPU-seconds, %d ns per half%n",
+        phase,
+        (double) (System.nanoTime() - startNs) / 1e9,
+        (double) cpuTimeNs / 1e9,
+        cpuTimeNs / Arrays.stream(parts).mapToLong(PartWriter::getHalfCount).sum());
+  }
+
+  private void writePart(LocalFileSystem files, int shard) {
     try (PartCheckpoint checkpoint = new PartCheckpoint(index, shard);
         ChecksummedFileWriter output =
-            new ChecksummedFileWriter(files, "part", ChecksummedFileWriter.DEFAULT_CHUNK_SIZE)) {
+            new ChecksummedFileWriter(
+                files, "part-" + shard, ChecksummedFileWriter.DEFAULT_CHUNK_SIZE)) {
       checkpoint.writeHeader(output, new byte[0]);
-      checkpoint.writeRows(output, Integer.MAX_VALUE);
+      boolean isComplete = false;
+      while (!isComplete) {
+        isComplete = checkpoint.writeBlock(output);
+      }
       output.commit();
     }
-    long writtenNs = getCpuTimeNs();
-    PartWriter part = index.createPart(shard);
-    try (CheckpointLoader loader = new CheckpointLoader(files, "part")) {
-      if (loader.loadRows(part, Integer.MAX_VALUE) != LoadStatus.COMPLETE) {
+  }
+
+  private static void loadPart(LocalFileSystem files, PartWriter part) {
+    try (CheckpointLoader loader = new CheckpointLoader(files, "part-" + part.getShard())) {
+      if (loader.loadItems(part, Integer.MAX_VALUE) != LoadStatus.COMPLETE) {
         throw new IllegalStateException("the checkpoint was not loaded");
       }
     }
     part.publish(0, null);
-    long loadedNs = getCpuTimeNs();
-    parts[shard].drop();
-    completeMaintenance(parts[shard]);
-    parts[shard] = part;
-    double halfCount = (double) part.getHalfCount();
-    System.out.printf(
-        "per half: checkpoint %.1f B, write %.0f ns, load %.0f ns, drop %.0f ns%n",
-        (double) Files.size(directory.resolve("part")) / halfCount,
-        (double) (writtenNs - startNs) / halfCount,
-        (double) (loadedNs - writtenNs) / halfCount,
-        (double) (getCpuTimeNs() - loadedNs) / halfCount);
-    files.delete("part");
   }
 
   private static void completeMaintenance(PartWriter part) {

@@ -54,6 +54,7 @@ public final class IndexedCluster implements AutoCloseable {
     Machine indexMachine = cluster.cluster.getMachine(node.getId());
     Map<String, String> indexSettings = new HashMap<>(settings);
     indexSettings.put("node.traversal_index", "true");
+    indexSettings.put("node.holds_replicas", "false");
     indexMachine.settings = new Settings(indexSettings, Engine.SETTINGS);
     cluster.runUntil(
         cluster.send(1, MembershipChange.newBuilder().setAddNode(node).build())::isDone);

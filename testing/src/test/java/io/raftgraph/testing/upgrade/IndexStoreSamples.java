@@ -1,5 +1,7 @@
 package io.raftgraph.testing.upgrade;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.raftgraph.graph.schema.IndexLayout;
 import io.raftgraph.graph.store.EdgeDirection;
 import io.raftgraph.graph.store.Slice;
@@ -62,7 +64,7 @@ final class IndexStoreSamples {
       try (PartCheckpoint checkpoint = new PartCheckpoint(index, 0)) {
         ByteArrayOutputStream content = new ByteArrayOutputStream();
         checkpoint.writeHeader(content, new byte[] {7});
-        checkpoint.writeRows(content, Integer.MAX_VALUE);
+        assertThat(checkpoint.writeBlock(content)).isTrue();
         samples.add("PartCheckpoint", content.toByteArray());
       }
     }

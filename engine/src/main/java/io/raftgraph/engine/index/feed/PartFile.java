@@ -19,6 +19,7 @@ import java.io.UncheckedIOException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,10 +32,24 @@ final class PartFile {
   /** {@code updateUptimeMs} is a {@link PartSupplier#getUpdateUptimeMs} of the stored part. */
   record Metadata(PartPosition position, long updateUptimeMs) {}
 
+  enum WriteResult {
+    WRITTEN,
+    /** The part was discarded, or the index is no longer fed. */
+    CANCELLED,
+    /** No file remains. */
+    NO_SPACE
+  }
+
   static final String DIRECTORY = "traversal-index";
   private static final Logger LOG = LoggerFactory.getLogger(PartFile.class);
-  private static final int ROWS_PER_STEP = 4096;
+  private static final int ITEMS_PER_STEP = 256;
   private static final long NO_INDEX = -1;
+
+  /** A write measures the free space whenever the file has grown by this much. */
+  private static final long SPACE_CHECK_INTERVAL_BYTES = 1 << 20;
+
+  /** Covers that interval, and what {@link ChecksummedFileWriter} has buffered. */
+  private static final long SPACE_MARGIN_BYTES = 4 << 20;
 
   private final FileSystem fileSystem;
   private final TraversalIndex index;
@@ -46,6 +61,9 @@ final class PartFile {
 
   /** The applied index in the file, if that holds the present part. */
   private volatile long appliedIndex = NO_INDEX;
+
+  /** The size that the last write had, or at least needed. */
+  private volatile long expectedBytes;
 
   /** Loads and writes end early once {@code isFed} is false. */
   PartFile(
@@ -95,7 +113,7 @@ final class PartFile {
       }
       LoadStatus status = LoadStatus.IN_PROGRESS;
       while (isFed.getAsBoolean() && status == LoadStatus.IN_PROGRESS) {
-        status = loader.loadRows(writer, ROWS_PER_STEP);
+        status = loader.loadItems(writer, ITEMS_PER_STEP);
       }
       if (status != LoadStatus.COMPLETE) {
         return null;
@@ -108,33 +126,54 @@ final class PartFile {
     }
   }
 
-  /** Replaces the file by the published part, and returns whether it did. Blocks. */
-  boolean write(
-      long updateUptimeMs, ChecksummedFileWriter.SyncRunner syncRunner, LongConsumer throttleBytes)
+  /**
+   * Replaces the file by the published part. If {@code measureSpareBytes} does not allow for both
+   * files, the former one is deleted first. Blocks.
+   */
+  WriteResult write(
+      long updateUptimeMs,
+      ChecksummedFileWriter.SyncRunner syncRunner,
+      LongConsumer throttleBytes,
+      LongSupplier measureSpareBytes)
       throws IOException {
+    if (appliedIndex == NO_INDEX
+        && measureSpareBytes.getAsLong() < expectedBytes + SPACE_MARGIN_BYTES) {
+      return WriteResult.NO_SPACE;
+    }
     fileSystem.createDirectories(DIRECTORY);
     try (PartCheckpoint checkpoint = new PartCheckpoint(index, shard);
         ChecksummedFileWriter output =
             new ChecksummedFileWriter(
                 fileSystem, path, ChecksummedFileWriter.DEFAULT_CHUNK_SIZE, syncRunner)) {
       if (!checkpoint.hasPart()) {
-        return false;
+        return WriteResult.CANCELLED;
       }
       PartCoverage state = (PartCoverage) requireNonNull(checkpoint.getAttachment());
       WireWriter metadata = new WireWriter().writeLong(historyId).writeVarint(state.getMinEpoch());
       state.getPosition().writeTo(metadata);
       checkpoint.writeHeader(output, metadata.writeVarint(updateUptimeMs).toByteArray());
       long chargedBytes = 0;
-      while (!checkpoint.writeRows(output, ROWS_PER_STEP)) {
+      long spaceCheckPosition = 0;
+      boolean isComplete = false;
+      while (!isComplete) {
         if (!isFed.getAsBoolean()) {
-          return false;
+          return WriteResult.CANCELLED;
+        }
+        if (output.getPosition() >= spaceCheckPosition) {
+          spaceCheckPosition = output.getPosition() + SPACE_CHECK_INTERVAL_BYTES;
+          if (!ensureSpace(measureSpareBytes)) {
+            expectedBytes = Math.max(expectedBytes, output.getPosition() * 5 / 4);
+            return WriteResult.NO_SPACE;
+          }
         }
         throttleBytes.accept(output.getPosition() - chargedBytes);
         chargedBytes = output.getPosition();
+        isComplete = checkpoint.writeBlock(output);
       }
+      expectedBytes = output.getPosition();
       output.commit();
       appliedIndex = checkpoint.getAppliedIndex();
-      return true;
+      return WriteResult.WRITTEN;
     }
   }
 
@@ -145,12 +184,28 @@ final class PartFile {
     try {
       if (fileSystem.exists(DIRECTORY)) {
         fileSystem.delete(path + ChecksummedFileWriter.TEMPORARY_SUFFIX);
-        fileSystem.delete(path);
-        fileSystem.syncDirectory(DIRECTORY);
+        deleteCommittedFile();
       }
     } catch (UncheckedIOException e) {
       markObsolete();
       throw e;
+    }
+  }
+
+  /** Returns whether a write may continue, for which it may delete the former file. */
+  private boolean ensureSpace(LongSupplier measureSpareBytes) {
+    if (measureSpareBytes.getAsLong() >= SPACE_MARGIN_BYTES) {
+      return true;
+    }
+    deleteCommittedFile();
+    return measureSpareBytes.getAsLong() >= SPACE_MARGIN_BYTES;
+  }
+
+  private void deleteCommittedFile() {
+    appliedIndex = NO_INDEX;
+    if (fileSystem.exists(DIRECTORY)) {
+      fileSystem.delete(path);
+      fileSystem.syncDirectory(DIRECTORY);
     }
   }
 }

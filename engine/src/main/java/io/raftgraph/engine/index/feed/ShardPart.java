@@ -26,6 +26,9 @@ public final class ShardPart {
   /** Replaying less takes about a tenth of a second, which is not worth a file. */
   private static final long MIN_CHECKPOINT_LOG_BYTES = 8 << 20;
 
+  /** A byte of the log takes at least this many times as long to apply as one of a file. */
+  private static final int REPLAY_COST_FACTOR = 4;
+
   private final int shard;
   private final TraversalIndex index;
   private final Runnable onVotersChanged;
@@ -201,13 +204,11 @@ public final class ShardPart {
     unsavedBytes = 0;
   }
 
-  /**
-   * Returns whether a restart would take several times as long to replay the log as to load the
-   * part.
-   */
+  /** Returns whether a restart would take longer to replay the log than to load the part. */
   synchronized boolean hasLongUnsavedLog() {
     return writer != null
-        && unsavedBytes > Math.max(MIN_CHECKPOINT_LOG_BYTES, writer.getMemoryBytes());
+        && unsavedBytes
+            > Math.max(MIN_CHECKPOINT_LOG_BYTES, writer.getMemoryBytes() / REPLAY_COST_FACTOR);
   }
 
   /** Frees some old versions, and returns whether more work remains. */

@@ -7,6 +7,8 @@ import io.raftgraph.engine.index.message.PageCodec;
 import io.raftgraph.engine.index.message.SnapshotRequest;
 import io.raftgraph.engine.runtime.Caller;
 import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.Node;
+import io.raftgraph.engine.shard.NodeReplicas;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.wire.MessageType;
@@ -35,6 +37,7 @@ public final class HistoryHandler {
 
   private final EngineLoop loop;
   private final FeedSource source;
+  private final int pageBytes;
   private final PageReader pages;
 
   /** Live reads may wait for the log pages of a ready index, so these do not yield to them. */
@@ -46,27 +49,36 @@ public final class HistoryHandler {
   private HistoryHandler(
       EngineLoop loop,
       FeedSource source,
-      BackgroundScheduler scheduler,
-      long bytesPerSecond,
+      BackgroundQueue urgentQueue,
+      BackgroundQueue buildQueue,
       int pageBytes) {
     this.loop = loop;
     this.source = source;
+    this.urgentQueue = urgentQueue;
+    this.buildQueue = buildQueue;
+    this.pageBytes = pageBytes;
     pages = new PageReader(pageBytes);
-    urgentQueue = scheduler.createSerialQueue(BackgroundScheduler.Priority.REPAIR, bytesPerSecond);
-    buildQueue = scheduler.createSerialQueue(BackgroundScheduler.Priority.CATCH_UP, bytesPerSecond);
-    buildQueue.setRateGrowth(RATE_GROWTH_PERIOD, bytesPerSecond);
   }
 
+  /** All loops share {@code bytesPerSecond}, because the requested shards are spread unevenly. */
   public static void install(
-      EngineLoop loop,
-      Replicas replicas,
+      Node node,
+      NodeReplicas replicas,
       FeedSource source,
       BackgroundScheduler scheduler,
       long bytesPerSecond,
       int pageBytes) {
-    HistoryHandler handler = new HistoryHandler(loop, source, scheduler, bytesPerSecond, pageBytes);
-    replicas.registerCallHandler(MessageType.READ_INDEX_LOG, handler::onLogRequest);
-    replicas.registerCallHandler(MessageType.READ_INDEX_SNAPSHOT, handler::onSnapshotRequest);
+    BackgroundQueue urgentQueue =
+        scheduler.createQueue(BackgroundScheduler.Priority.REPAIR, bytesPerSecond);
+    BackgroundQueue buildQueue =
+        scheduler.createQueue(BackgroundScheduler.Priority.CATCH_UP, bytesPerSecond);
+    buildQueue.setRateGrowth(RATE_GROWTH_PERIOD, bytesPerSecond);
+    for (EngineLoop loop : node.getLoops()) {
+      HistoryHandler handler = new HistoryHandler(loop, source, urgentQueue, buildQueue, pageBytes);
+      Replicas loopReplicas = replicas.get(loop);
+      loopReplicas.registerCallHandler(MessageType.READ_INDEX_LOG, handler::onLogRequest);
+      loopReplicas.registerCallHandler(MessageType.READ_INDEX_SNAPSHOT, handler::onSnapshotRequest);
+    }
   }
 
   private void onLogRequest(Replica replica, Caller caller, WireReader body) {
@@ -133,7 +145,10 @@ public final class HistoryHandler {
     return layout;
   }
 
-  /** One attempt of a call, which is one task of a serial queue. */
+  /**
+   * One attempt of a call, which is one task of a queue. It counts as a whole page until its size
+   * is known.
+   */
   private final class Read {
     private final Replica replica;
     private final Caller caller;
@@ -149,7 +164,7 @@ public final class HistoryHandler {
     void submit(int minEpoch, Runnable task) {
       queue.submitTask(
           loop,
-          0,
+          pageBytes,
           () -> {
             if (replica.isCurrent()
                 && !replica.getRaft().isRepairing()
@@ -157,7 +172,7 @@ public final class HistoryHandler {
               task.run();
             } else {
               caller.redirect();
-              queue.finishTask(loop);
+              queue.correctTaskBytes(loop, pageBytes, 0);
             }
           });
     }
@@ -170,13 +185,13 @@ public final class HistoryHandler {
           .run(
               () -> {
                 PageReader.Page page = readPage.get();
-                queue.chargeBytes(page.readBytes());
-                return PageCodec.encodePage(page.content(), isRemote);
+                return new PageReader.Page(
+                    PageCodec.encodePage(page.content(), isRemote), page.readBytes());
               },
               reply -> {
                 onEnded.run();
-                caller.reply().writeRaw(reply.array(), 0, reply.size());
-                queue.finishTask(loop);
+                caller.reply().writeRaw(reply.content().array(), 0, reply.content().size());
+                queue.correctTaskBytes(loop, pageBytes, reply.readBytes());
               },
               failure -> {
                 onEnded.run();
@@ -191,7 +206,7 @@ public final class HistoryHandler {
     /** The call fails with {@code code} unless another replica answers it. */
     void refuse(ErrorCode code) {
       caller.redirect(Errors.createDetail(code, "the replica cannot send the requested page"));
-      queue.finishTask(loop);
+      queue.correctTaskBytes(loop, pageBytes, 0);
     }
   }
 }

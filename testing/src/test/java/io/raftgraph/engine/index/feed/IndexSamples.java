@@ -98,7 +98,8 @@ public final class IndexSamples {
                     sync.run();
                     return false;
                   },
-                  _ -> {});
+                  _ -> {},
+                  () -> Long.MAX_VALUE);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
