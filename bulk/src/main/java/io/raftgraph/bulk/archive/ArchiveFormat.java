@@ -14,14 +14,15 @@ import java.util.Locale;
 import java.util.zip.CRC32C;
 
 /**
- * The keys of an archive's objects, and the encoding of manifests and increments. A snapshot is a
- * copy of the node's file.
+ * The keys of an archive's objects, and the encoding of all but snapshots, which are each a copy of
+ * the node's file.
  *
  * <pre>magic:i32 version:i32 length:i32 zstd(protobuf message of that length) crc32c:i32</pre>
  */
 public final class ArchiveFormat {
   public static final String MANIFESTS = "manifests";
   public static final String CHAINS = "chains";
+  public static final String HEAD = "head";
 
   /** Bounds the size of a listing. */
   public static final int INCREMENTS_PER_DIRECTORY = 1000;
@@ -66,9 +67,16 @@ public final class ArchiveFormat {
     return getSnapshotDirectory(chain) + "/" + getSnapshotName(snapshot);
   }
 
-  /** The names of one shard's snapshots sort by index. */
+  /**
+   * The names of one shard's snapshots sort by index. With the hash, a second writer cannot replace
+   * a listed snapshot with another replica's file.
+   */
   public static String getSnapshotName(ArchivedSnapshot snapshot) {
-    return snapshot.getShard() + "-" + formatNumber(snapshot.getPosition().getIndex());
+    return snapshot.getShard()
+        + "-"
+        + formatNumber(snapshot.getPosition().getIndex())
+        + "-"
+        + HexFormat.of().toHexDigits(snapshot.getHash());
   }
 
   /** Returns those of {@code names} that are numbers, so that foreign files are ignored. */

@@ -59,21 +59,25 @@ public record ChainReader(ObjectStore store, Chain chain) {
     return readIncrement(findLastNumber());
   }
 
+  /** Returns the number of the last increment that exists or that the manifest names. */
   public long findLastNumber() {
+    return Math.max(chain.getMinLastIncrement(), findLastPresentNumber());
+  }
+
+  /** Returns the number of the last increment that exists, or -1. */
+  public long findLastPresentNumber() {
     List<Long> directories =
         ArchiveFormat.parseNumbers(store.listNames(ArchiveFormat.getLogDirectory(chain)));
-    long lastNumber = chain.getMinLastIncrement();
     // A crash may have left the last directory empty.
     for (long first : directories.reversed()) {
       List<Long> numbers =
           ArchiveFormat.parseNumbers(
               store.listNames(ArchiveFormat.getIncrementDirectory(chain, first)));
       if (!numbers.isEmpty()) {
-        lastNumber = Math.max(lastNumber, numbers.getLast());
-        break;
+        return numbers.getLast();
       }
     }
-    return lastNumber;
+    return -1;
   }
 
   /**

@@ -68,7 +68,7 @@ public final class BackupCommand implements Callable<Integer> {
     }
     try (ObjectStore store = source.openStore();
         ExecutorService executor = Executors.newCachedThreadPool()) {
-      Archive archive = Archive.open(store);
+      Archive archive = Archive.openComplete(store);
       var _ = RestorePoint.findLatest(archive);
       archive.listChains().forEach(chain -> chain.verifyObjects(new TaskRunner(executor)));
       ArchiveReport.printChains(archive, verifyOutput);
@@ -89,6 +89,7 @@ public final class BackupCommand implements Callable<Integer> {
       throws IOException {
     try (ObjectStore store = source.openStore()) {
       long lagMs = ArchiveReport.printChains(Archive.open(store), statusOutput);
+      var _ = Archive.openComplete(store);
       if (maxLag != null && lagMs > maxLag.toMillis()) {
         throw new CommandException(
             "the archive lags by more than --max-lag; check its 'raftgraph backup --follow'");
@@ -113,7 +114,7 @@ public final class BackupCommand implements Callable<Integer> {
       throws IOException {
     try (ObjectStore store = source.openStore();
         ExecutorService executor = Executors.newCachedThreadPool()) {
-      Archive archive = Archive.open(store);
+      Archive archive = until.openArchive(store);
       RestorePoint point = until.findPoint(archive);
       Manifest manifest =
           ArchiveExtraction.extractBackup(

@@ -122,7 +122,8 @@ public final class RestoreCommand implements Callable<Integer> {
     try (ObjectStore store = location.openStore();
         RepeatedSteps steps = new RepeatedSteps(output);
         NodeClient client = builder.createNodeClient()) {
-      Archive archive = Archive.open(store);
+      // A standby may follow a copy that is in progress.
+      Archive archive = isFollowing ? Archive.open(store) : until.openArchive(store);
       RestorePoint point = until.findPoint(archive);
       int count = Objects.requireNonNullElse(replicaCount, archive.manifest().getReplicaCount());
       List<String> addresses = connection.getAddresses();

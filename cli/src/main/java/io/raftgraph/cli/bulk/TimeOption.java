@@ -2,6 +2,7 @@ package io.raftgraph.cli.bulk;
 
 import io.raftgraph.bulk.archive.Archive;
 import io.raftgraph.bulk.archive.restore.RestorePoint;
+import io.raftgraph.bulk.archive.store.ObjectStore;
 import java.time.DateTimeException;
 import java.time.OffsetDateTime;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,11 @@ final class TimeOption {
       description =
           "For an archive: an ISO 8601 time, such as 2027-01-10T08:30:00Z. Default: its end.")
   @Nullable Long timeMs;
+
+  /** The state at a given time is exact without the archive's last files. */
+  Archive openArchive(ObjectStore store) {
+    return timeMs == null ? Archive.openComplete(store) : Archive.open(store);
+  }
 
   RestorePoint findPoint(Archive archive) {
     return timeMs == null ? RestorePoint.findLatest(archive) : RestorePoint.findAt(archive, timeMs);

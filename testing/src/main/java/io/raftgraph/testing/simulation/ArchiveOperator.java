@@ -16,6 +16,7 @@ import io.raftgraph.storage.simulation.SimulatedFileSystem;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,21 +68,26 @@ final class ArchiveOperator implements NodeCaller {
     disk.crashProcess();
   }
 
+  Archiver createArchiver(ObjectStore target, RandomGenerator random) {
+    return new Archiver(
+        this,
+        cluster.getMachines().stream()
+            .map(machine -> cluster.describeNode(machine.nodeId).getGrpcAddress())
+            .toList(),
+        target,
+        TASKS,
+        random,
+        options,
+        gapCauses::add);
+  }
+
   private void runStep(Consumer<Archiver> step) {
     try {
       if (archiver == null) {
         disk.crashProcess();
         archiver =
-            new Archiver(
-                this,
-                cluster.getMachines().stream()
-                    .map(machine -> cluster.describeNode(machine.nodeId).getGrpcAddress())
-                    .toList(),
-                new DirectoryStore(disk, "archive"),
-                TASKS,
-                cluster.scheduler.getRandom().split(),
-                options,
-                gapCauses::add);
+            createArchiver(
+                new DirectoryStore(disk, "archive"), cluster.scheduler.getRandom().split());
       }
       step.accept(archiver);
     } catch (RaftGraphException e) {

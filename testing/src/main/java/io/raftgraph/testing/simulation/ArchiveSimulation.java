@@ -150,7 +150,10 @@ final class ArchiveSimulation {
   private void runRound() {
     scheduler.runFor(scheduler.drawDelayNs(ROUND_INTERVAL_NS));
     operator.runSteps();
-    Archive.find(operator.store).ifPresent(checker::checkIncrements);
+    // No crash may leave an archive that counts as incomplete.
+    if (Archive.isArchive(operator.store)) {
+      checker.checkIncrements(Archive.openComplete(operator.store));
+    }
     if (scheduler.drawChance(0.2)) {
       pruneArchive();
     }

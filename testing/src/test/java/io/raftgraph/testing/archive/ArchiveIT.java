@@ -2,6 +2,7 @@ package io.raftgraph.testing.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.raftgraph.bulk.archive.Archive;
 import io.raftgraph.bulk.archive.ArchiveFormat;
@@ -226,6 +227,25 @@ class ArchiveIT {
       assertFails(target.runCommand("restore", location, until), "complete");
       Files.write(file, content);
     }
+    for (String key :
+        List.of(
+            ArchiveFormat.HEAD,
+            ArchiveFormat.getIncrementKey(chain.chain(), chain.findLastNumber() - 1))) {
+      // The archiver may have been killed before its head named the last increment.
+      List<Path> files =
+          Stream.of(key, ArchiveFormat.getIncrementKey(chain.chain(), chain.findLastNumber()))
+              .map(directory.resolve("archive")::resolve)
+              .toList();
+      for (Path file : files) {
+        Files.move(file, directory.resolve(file.getFileName()));
+      }
+      assertFails(target.runCommand("restore", location), "incomplete");
+      assertFails(CommandResult.run("backup", "verify", location), "incomplete");
+      assertFails(CommandResult.run("backup", "status", location), "incomplete");
+      for (Path file : files) {
+        Files.move(directory.resolve(file.getFileName()), file);
+      }
+    }
     for (LocalNode node : target.getLauncher().getNodes()) {
       assertThat(Path.of(node.dataDirectory(), NodeStorage.RESTORE_FILE)).doesNotExist();
       assertThat(Path.of(node.dataDirectory(), ShardLog.ROOT_DIRECTORY)).doesNotExist();
@@ -244,6 +264,7 @@ class ArchiveIT {
       assertStoreContract(server.getEndpoint());
       applyPolicies(source, "30d");
       source.runCommand("backup", location, endpoint).requireSuccess();
+      assertOneOfTwoArchiversStops(source, location, endpoint);
       try (CommandProcess archiver =
               startArchiver(source, location, endpoint, "--snapshot-interval=2s");
           CommandProcess standby =
@@ -287,6 +308,22 @@ class ArchiveIT {
       assertThat(target.runCommand("status").output()).contains("'payment' (30d) is suspended");
       assertSchemaIsEnforced(target);
     }
+  }
+
+  private void assertOneOfTwoArchiversStops(TestCluster source, String location, String endpoint)
+      throws IOException {
+    String[] arguments = {
+      "backup", "--follow", "--interval=10ms", "--snapshot-interval=1s", location, endpoint
+    };
+    try (CommandProcess first =
+            new CommandProcess(directory.resolve("first.log"), source, arguments);
+        CommandProcess second =
+            new CommandProcess(directory.resolve("second.log"), source, arguments)) {
+      await().atMost(TestCluster.TIMEOUT).until(() -> !first.isAlive() || !second.isAlive());
+      assertThat((first.isAlive() ? second : first).readOutput()).contains("so this one stops");
+      assertThat(first.isAlive() || second.isAlive()).isTrue();
+    }
+    CommandResult.run("backup", "verify", location, endpoint).requireSuccess();
   }
 
   private static void assertStoreContract(URI endpoint) {

@@ -67,6 +67,10 @@ final class CommandProcess implements AutoCloseable {
             });
   }
 
+  boolean isAlive() {
+    return process.isAlive();
+  }
+
   int awaitExit() {
     await("the exit").atMost(TestCluster.TIMEOUT).until(() -> !process.isAlive());
     return process.exitValue();

@@ -334,7 +334,7 @@ class ArchiveTest {
                 Map.of())));
   }
 
-  private static void catchUp(BlockingCluster cluster, ArchiveOperator operator) {
+  static void catchUp(BlockingCluster cluster, ArchiveOperator operator) {
     long timeMs = cluster.getTrueTimeMs() + 100;
     while (!operator.hasReached(timeMs)) {
       assertThat(cluster.getTrueTimeMs()).as("simulated time").isLessThan(timeMs + 60_000);

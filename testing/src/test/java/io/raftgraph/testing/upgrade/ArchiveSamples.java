@@ -14,6 +14,7 @@ final class ArchiveSamples {
     ArchivedSnapshot snapshot =
         ArchivedSnapshot.newBuilder()
             .setShard(3)
+            .setHash(407)
             .setPosition(LogPoint.newBuilder().setIndex(404))
             .build();
     samples.add("ArchiveFormat object", ArchiveFormat.encodeObject(chain));

@@ -3,7 +3,6 @@ package io.raftgraph.bulk.archive.backup;
 import static java.util.Objects.requireNonNull;
 
 import io.raftgraph.bulk.BulkException;
-import io.raftgraph.bulk.archive.ArchiveFormat;
 import io.raftgraph.bulk.archive.ChainReader;
 import io.raftgraph.bulk.archive.NodeCaller;
 import io.raftgraph.bulk.archive.TaskRunner;
@@ -159,14 +158,17 @@ public final class Archiver {
 
   private LogFollower openChain() {
     List<ChainReader> chains = writer.confirmManifest().listChains();
-    if (chains.isEmpty() || gapCause != null) {
-      startChain(chains.isEmpty() ? 1 : chains.getLast().chain().getNumber() + 1);
+    if (chains.isEmpty()) {
+      startChain(1);
+    } else if (gapCause != null) {
+      // The head names only the end of the last chain.
+      ChainReader ended = chains.getLast();
+      long lastNumber = writer.adoptLastIncrement(ended).getNumber();
+      writer.updateChain(ended.chain().getId(), chain -> chain.setMinLastIncrement(lastNumber));
+      startChain(ended.chain().getNumber() + 1);
     }
     ChainReader last = writer.confirmManifest().listChains().getLast();
-    Increment increment = last.readLastIncrement();
-    writer.syncObject(
-        ArchiveFormat.getIncrementKey(last.chain(), increment.getNumber()), increment);
-    return new LogFollower(sources, writer, tasks, last.chain(), increment);
+    return new LogFollower(sources, writer, tasks, last.chain(), writer.adoptLastIncrement(last));
   }
 
   /**

@@ -134,7 +134,7 @@ final class Pruner {
     String directory = ArchiveFormat.getSnapshotDirectory(chain);
     for (String name : store.listNames(directory)) {
       String nextName = keptNames.ceiling(name);
-      if (name.matches("\\d+-\\d{15}")
+      if (name.matches("\\d+-\\d{15}-\\p{XDigit}{16}")
           && nextName != null
           && !nextName.equals(name)
           && nextName.startsWith(name.substring(0, name.indexOf('-') + 1))) {

@@ -102,7 +102,10 @@ final class SnapshotCopier {
         long lastNumber = follower.getLastIncrement().getNumber();
         writer.updateChain(
             chain.chain().getId(),
-            builder -> builder.addSnapshots(snapshot).setMinLastIncrement(lastNumber));
+            builder ->
+                builder
+                    .addSnapshots(snapshot)
+                    .setMinLastIncrement(Math.max(lastNumber, builder.getMinLastIncrement())));
         awaitedIndexes.remove(key);
       }
       return Optional.empty();

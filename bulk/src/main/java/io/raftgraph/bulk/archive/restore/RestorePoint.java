@@ -40,7 +40,7 @@ public record RestorePoint(ChainReader chain, Increment last, List<LogPoint> end
   /** Returns the range of {@code chain}, unless it has no restorable increment yet. */
   public static Optional<TimeRange> findRange(ChainReader chain) {
     return chain
-        .searchLast(chain.findLastNumber(), _ -> true)
+        .searchLast(chain.findLastPresentNumber(), _ -> true)
         .filter(chain::isRestorable)
         .map(last -> new TimeRange(chain, last, chain.findFirstRestorable(last).getLatestTimeMs()));
   }

@@ -93,7 +93,7 @@ public final class Restorer {
   private static int findNextEpoch(Archive archive) {
     return 1
         + archive.listChains().stream()
-            .flatMap(chain -> chain.searchLast(chain.findLastNumber(), _ -> true).stream())
+            .flatMap(chain -> chain.searchLast(chain.findLastPresentNumber(), _ -> true).stream())
             .flatMap(last -> ChainReader.listEnds(last).stream())
             .mapToInt(end -> HistoryEpochs.getEpoch(end.getTerm()))
             .max()

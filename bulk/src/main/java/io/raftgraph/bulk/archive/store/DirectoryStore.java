@@ -52,11 +52,16 @@ public final class DirectoryStore implements ObjectStore {
       fileSystem.syncDirectory(FileSystem.getParent(key));
       return false;
     }
+    replaceObject(key, content);
+    return true;
+  }
+
+  @Override
+  public void replaceObject(String key, byte[] content) {
     try (Upload upload = beginUpload(key)) {
       upload.writeBytes(content);
       upload.commit();
     }
-    return true;
   }
 
   @Override

@@ -5,9 +5,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Immutable objects under keys whose parts are separated by {@code /}. An object is complete once
- * it is visible, and durable once the call that creates it has returned. Thread-safe; a failure is
- * an {@link UncheckedIOException}.
+ * Objects under keys whose parts are separated by {@code /}. An object is complete once it is
+ * visible, and durable once the call that creates it has returned. Thread-safe; a failure is an
+ * {@link UncheckedIOException}.
  */
 public interface ObjectStore extends AutoCloseable {
   /** An object that is being written. Closing it without a commit discards it. */
@@ -29,6 +29,9 @@ public interface ObjectStore extends AutoCloseable {
 
   /** Atomically creates an object, or makes the existing one durable and returns false. */
   boolean createObject(String key, byte[] content);
+
+  /** Atomically creates or replaces a small object. */
+  void replaceObject(String key, byte[] content);
 
   Upload beginUpload(String key);
 

@@ -135,6 +135,16 @@ public final class S3Store implements ObjectStore {
   }
 
   @Override
+  public void replaceObject(String key, byte[] content) {
+    callServer(
+        key,
+        () ->
+            client.putObject(
+                request -> request.bucket(bucket).key(prefix + key),
+                RequestBody.fromBytes(content)));
+  }
+
+  @Override
   public Upload beginUpload(String key) {
     return new MultipartUpload(key);
   }
