@@ -99,6 +99,7 @@ Every figure below is from its entry, which has the machine, the load and the no
 | [batch-executor](batch-executor.md) | Should one executor run a cycle's traversals together? | No; plans are cached with their windows as parameters | None: it would save at most 7 of 147 µs |
 | [cypher-front-end](cypher-front-end.md) | How does Cypher run, and batch its subqueries? | Blocking code for virtual threads; rows carry their outer row's index | Two hops take 2 calls instead of 11 |
 | [cypher-on-the-cluster](cypher-on-the-cluster.md) | How does Cypher read, commit, and yield to risk checks? | Probes with growing limits; commits in phases; long statements take turns on an eighth of the cores | With 12 runaways, check p99 5 to 9 ms instead of 45 to 61 |
+| [merge-without-key](merge-without-key.md) | How do concurrent `MERGE`s without a key create one element? | Keys derived from the pattern, searched by doubling and bisection | One more read per created node; three races remain |
 | [bolt](bolt.md) | Where does Bolt listen, and what does a check in Cypher cost? | No default port; one virtual thread per connection; one quorum round per statement | 2.3 times the native CPU and 3.0 times the checks of Neo4j, in single runs; both targets are missed |
 
 ## The traversal index

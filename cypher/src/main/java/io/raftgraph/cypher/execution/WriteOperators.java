@@ -18,6 +18,7 @@ import io.raftgraph.cypher.value.VertexId;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The operators that write. Each holds all its input before it writes, and all its output until it
@@ -26,6 +27,11 @@ import java.util.Map;
 final class WriteOperators {
   private interface Action {
     void apply(Object[] slots, Execution execution);
+  }
+
+  /** {@code keys} is null outside a {@code MERGE}. */
+  private interface Creation {
+    void apply(Object[] slots, Execution execution, @Nullable MergeKeys keys);
   }
 
   /** Applies the writes for {@code input}, and adds the resulting rows to {@code output}. */
@@ -38,7 +44,7 @@ final class WriteOperators {
   static RowOperator createWrite(Step.Write write, TermCompiler terms) {
     KeyPrefetcher prefetcher = new KeyPrefetcher(write, terms);
     List<Action> actions =
-        write.clauses().stream().map(updates -> compileUpdates(updates, false, terms)).toList();
+        write.clauses().stream().map(updates -> compileUpdates(updates, terms)).toList();
     return createEager(
         (input, output, execution) -> {
           prefetcher.prefetchVertices(input, execution);
@@ -52,17 +58,18 @@ final class WriteOperators {
   }
 
   /**
-   * Each row's match sees what the rows before it have created. An edge whose identity is taken may
-   * have been created since the match, which then runs again. An identity that is free at that
-   * point makes the commit conflict with a later creation.
+   * Each row's match sees what the rows before it have created. An element that has one of the
+   * pattern's keys may have been created since the match, which then runs again. A key that is free
+   * makes the commit conflict with a later creation.
    */
   static RowOperator createMerge(Pipeline match, Step.Merge step, TermCompiler terms) {
     BoundClause.Merge merge = step.merge();
     KeyPrefetcher prefetcher = new KeyPrefetcher(step, terms);
-    MergedEdges mergedEdges = new MergedEdges(merge.creation(), terms);
-    Action creation = compileUpdates(merge.creation(), true, terms);
-    Action onCreate = compileUpdates(merge.onCreate(), false, terms);
-    Action onMatch = compileUpdates(merge.onMatch(), false, terms);
+    List<MergeKeys.Element> elements = MergeKeys.compileElements(merge.creation(), terms);
+    List<Creation> creations =
+        merge.creation().stream().map(update -> compileCreation(update, terms)).toList();
+    Action onCreate = compileUpdates(merge.onCreate(), terms);
+    Action onMatch = compileUpdates(merge.onMatch(), terms);
     return createEager(
         (input, output, execution) -> {
           prefetcher.prefetchVertices(input, execution);
@@ -70,14 +77,24 @@ final class WriteOperators {
             int firstIndex = output.getRows().size();
             Sink collector = found -> output.add(new Row(found.slots(), row.group()));
             match.run(execution, List.of(row), collector);
-            if (output.getRows().size() == firstIndex
-                && mergedEdges.hasTakenIdentity(row, execution)) {
+            MergeKeys keys =
+                output.getRows().size() == firstIndex
+                    ? new MergeKeys(elements, row.slots(), execution)
+                    : null;
+            if (keys != null && keys.hasTakenKey()) {
               match.run(execution, List.of(row), collector);
             }
             List<Row> matches = output.getRows().subList(firstIndex, output.getRows().size());
             matches.forEach(found -> onMatch.apply(found.slots(), execution));
-            if (matches.isEmpty()) {
-              creation.apply(row.slots(), execution);
+            if (keys != null && matches.isEmpty()) {
+              if (keys.hasFoundPattern()) {
+                // The match has read an in half or a follower that lags.
+                throw new CypherException(
+                    ErrorKind.WRITE_CONFLICT,
+                    "Another transaction has just created the pattern that this one merges");
+              }
+              execution.getBudget().countSteps(creations.size());
+              creations.forEach(creation -> creation.apply(row.slots(), execution, keys));
               onCreate.apply(row.slots(), execution);
               output.add(row);
             }
@@ -148,9 +165,8 @@ final class WriteOperators {
         };
   }
 
-  private static Action compileUpdates(List<Update> updates, boolean merging, TermCompiler terms) {
-    List<Action> actions =
-        updates.stream().map(update -> compileUpdate(update, merging, terms)).toList();
+  private static Action compileUpdates(List<Update> updates, TermCompiler terms) {
+    List<Action> actions = updates.stream().map(update -> compileUpdate(update, terms)).toList();
     return (slots, execution) -> {
       execution.getBudget().countSteps(actions.size());
       for (Action action : actions) {
@@ -159,22 +175,23 @@ final class WriteOperators {
     };
   }
 
-  private static Action compileUpdate(Update update, boolean merging, TermCompiler terms) {
+  private static Creation compileCreation(Update update, TermCompiler terms) {
     return switch (update) {
       case Update.CreateVertex create -> {
         Evaluator properties = terms.compile(create.properties());
-        yield (slots, execution) ->
+        yield (slots, execution, keys) ->
             slots[create.slot()] =
                 execution
                     .getWriter()
                     .createVertex(
                         create.label(),
-                        toInitialProperties(properties.evaluate(slots, execution), merging),
-                        merging);
+                        toInitialProperties(properties.evaluate(slots, execution), keys != null),
+                        keys != null,
+                        keys == null ? null : keys.findFreeKey(create.slot()));
       }
       case Update.CreateEdge create -> {
         Evaluator properties = terms.compile(create.properties());
-        yield (slots, execution) ->
+        yield (slots, execution, keys) ->
             slots[create.slot()] =
                 execution
                     .getWriter()
@@ -182,8 +199,21 @@ final class WriteOperators {
                         Operations.asVertex(slots[create.sourceSlot()]),
                         create.label(),
                         Operations.asVertex(slots[create.targetSlot()]),
-                        toInitialProperties(properties.evaluate(slots, execution), merging),
-                        merging);
+                        toInitialProperties(properties.evaluate(slots, execution), keys != null),
+                        keys == null ? null : keys.findFreeKey(create.slot()));
+      }
+      default -> {
+        Action action = compileUpdate(update, terms);
+        yield (slots, execution, _) -> action.apply(slots, execution);
+      }
+    };
+  }
+
+  private static Action compileUpdate(Update update, TermCompiler terms) {
+    return switch (update) {
+      case Update.CreateVertex _, Update.CreateEdge _ -> {
+        Creation creation = compileCreation(update, terms);
+        yield (slots, execution) -> creation.apply(slots, execution, null);
       }
       case Update.AssignPath assign -> {
         Evaluator path = terms.compile(assign.path().value());

@@ -61,7 +61,7 @@ public final class GraphReader {
   private final EdgeVersions edgeVersions;
   private boolean sawHiddenProperty;
 
-  /** {@code MERGE} looks for its edges, and then again when it creates them. */
+  /** {@code MERGE} looks for its edges, and then again when it chooses their keys. */
   private Set<EdgeId> lastMissingEdges = Set.of();
 
   GraphReader(

@@ -2,6 +2,7 @@ package io.raftgraph.cypher.transaction;
 
 import static io.raftgraph.cypher.value.Null.NULL;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
 
 import io.raftgraph.cypher.budget.Budget;
 import io.raftgraph.cypher.error.CypherException;
@@ -54,10 +55,15 @@ public final class GraphWriter {
         verticesCreated, verticesDeleted, edgesCreated, edgesDeleted, propertiesSet, labelsAdded);
   }
 
-  /** {@code merging} is true if the caller is a {@code MERGE} that found no match. */
-  public VertexId createVertex(String label, Map<String, Object> properties, boolean merging) {
+  /**
+   * {@code merging} is true if the caller is a {@code MERGE} that found no match. Without a key in
+   * {@code properties}, the vertex takes {@code freeKey}, or else a random one.
+   */
+  public VertexId createVertex(
+      String label, Map<String, Object> properties, boolean merging, @Nullable String freeKey) {
     String key = getGivenKey(properties);
-    VertexId id = new VertexId(label, key == null ? generateKey() : key);
+    VertexId id =
+        new VertexId(label, key != null ? key : requireNonNullElseGet(freeKey, this::generateKey));
     if (key != null && reader.containsVertex(id)) {
       throw createDuplicateError("node", label, key);
     }
@@ -78,24 +84,26 @@ public final class GraphWriter {
   }
 
   /**
-   * A merged edge without a key takes the empty key if that is free, so that concurrent merges
-   * conflict.
+   * Like {@link #createVertex}. {@code freeKey} is not read again, so that a concurrent creation of
+   * that edge is a conflict.
    */
   public Edge createEdge(
       VertexId source,
       String label,
       VertexId target,
       Map<String, Object> properties,
-      boolean merging) {
+      @Nullable String freeKey) {
     reader.requireNotDeleted(source);
     reader.requireNotDeleted(target);
     String key = getGivenKey(properties);
-    EdgeId id = new EdgeId(source, label, target, key == null ? "" : key);
-    if ((key == null && !merging) || !reader.findEdges(List.of(id)).isEmpty()) {
-      if (key != null) {
-        throw createDuplicateError("relationship between these nodes", label, key);
-      }
-      id = new EdgeId(source, label, target, generateKey());
+    EdgeId id =
+        new EdgeId(
+            source,
+            label,
+            target,
+            key != null ? key : requireNonNullElseGet(freeKey, this::generateKey));
+    if (key != null && !key.equals(freeKey) && !reader.findEdges(List.of(id)).isEmpty()) {
+      throw createDuplicateError("relationship between these nodes", label, key);
     }
     edgesCreated++;
     propertiesSet += key == null ? 0 : 1;

@@ -4,11 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raftgraph.cypher.error.CypherException;
 import io.raftgraph.cypher.error.ErrorKind;
+import io.raftgraph.cypher.graph.Graph;
+import io.raftgraph.cypher.graph.Page;
+import io.raftgraph.cypher.transaction.Transaction;
 import io.raftgraph.testing.cypher.fake.ClusterStore;
 import io.raftgraph.testing.cypher.fake.TestDatabase;
 import io.raftgraph.testing.simulation.BlockingCluster;
+import java.lang.reflect.Proxy;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -64,7 +72,114 @@ class ConcurrentWriteTest {
         ENDPOINTS + "CREATE (a)-[:e {key: 'k', x: 0}]->(b)", ENDPOINTS + "WITH a, b " + update);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"{kind: 1}", "{kind: 1, timestamp_ms: 1800000000000}"})
+  void mergesCreateOneEdgeBesideParallelOnes(String properties) {
+    String merge = ENDPOINTS + "MERGE (a)-[e:e " + properties + "]->(b)";
+    for (int count = 1; count <= 4; count++) {
+      checkInterleavings(
+          "UNWIND range(1, %d) AS i %s ON CREATE SET e.kind = 2".formatted(count, merge),
+          merge + COUNT_RUNS,
+          "MATCH (:n {key: 'a'})-[e:e {kind: 1}]->() RETURN e.x");
+    }
+  }
+
+  /** The earlier nodes of the same pattern have changed, and one of them is deleted. */
+  @ParameterizedTest
+  @CsvSource({"0, 0", "1, 0", "5, 0", "5, 1", "5, 2", "5, 4"})
+  void mergesCreateOneNode(int changedCount, int deletedNumber) {
+    String setup =
+        """
+        UNWIND range(1, %d) AS i MERGE (e:n {email: 'a', age: 1}) ON CREATE SET e.age = 2, e.i = i
+        WITH e WHERE e.i = %d DELETE e
+        """
+            .formatted(changedCount, deletedNumber);
+    checkInterleavings(
+        setup,
+        "MERGE (e:n {email: 'a', age: 1})" + COUNT_RUNS,
+        "MERGE (e:n {age: 1.0, email: 'a'})" + COUNT_RUNS,
+        "MATCH (e:n {age: 1}) RETURN e.x");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"(a)-[e:e]->(:m)", "(a)-[e:e]->(m:m)<-[:f]-(a)", "(:m {kind: 1})-[e:e]->(a)"})
+  void mergesCreateOnePathWithANewNode(String pattern) {
+    checkInterleavings(
+        ENDPOINTS,
+        "MATCH (a:n {key: 'a'}) MERGE " + pattern + COUNT_RUNS,
+        "MATCH (:m)-[e:e]-() RETURN e.x");
+  }
+
+  @Test
+  void mergeConflictsWithAnEdgeThatItsMatchDoesNotYetSee() {
+    partial.run(ENDPOINTS + "MERGE (a)-[:e]->(b)");
+    Graph graph = store.openGraph();
+    Graph withoutInHalves =
+        (Graph)
+            Proxy.newProxyInstance(
+                Graph.class.getClassLoader(),
+                new Class<?>[] {Graph.class},
+                (_, method, arguments) ->
+                    method.getName().equals("expand")
+                        ? new Page<>(List.of(), 0, null)
+                        : method.invoke(graph, arguments));
+    Transaction transaction =
+        new Transaction(withoutInHalves, InstantSource.system(), new Random(1), false);
+
+    assertThat(
+            TestDatabase.catchError(
+                    () -> database.query(transaction, ENDPOINTS + "MERGE (b)<-[:e]-(a)"))
+                .getKind())
+        .isEqualTo(ErrorKind.WRITE_CONFLICT);
+  }
+
+  @Test
+  void patternWithEqualElementsCreatesEachOfThem() {
+    partial.run("MERGE (a:m {x: 1})-[:e]->(b:m {x: 1})<-[:e]-(a)-[:e]->(:m {x: a.x})");
+    partial.run("MERGE (a:m {x: 1})-[:e]->(b:m {x: 1})<-[:e]-(a)-[:e]->(:m {x: a.x})");
+
+    assertThat(store.getAllVertices()).hasSize(3);
+    assertThat(store.getAllEdges()).hasSize(3);
+  }
+
+  /** An expected failure: the two edges are decided by different vertices. */
+  @Test
+  void undirectedMergesFromOppositeEndsCreateTwoEdges() {
+    partial.run(ENDPOINTS);
+    Transaction first = database.begin(false);
+    database.query(first, ENDPOINTS + "MERGE (a)-[:e]-(b)");
+    database.run(ENDPOINTS + "MERGE (b)-[:e]-(a)");
+    first.commit(TestDatabase.createBudget());
+
+    assertThat(store.getAllEdges()).hasSize(2);
+  }
+
+  /** An expected failure: the deletion frees a key that the first transaction has passed over. */
+  @Test
+  void deletionOfAChangedNodeBetweenTwoMergesCreatesTwoNodes() {
+    database.run("MERGE (n:n {email: 'a'}) SET n.email = 'b'");
+    Transaction first = database.begin(false);
+    database.query(first, "MERGE (:n {email: 'a'})");
+    database.run("MATCH (n:n {email: 'b'}) DELETE n");
+    database.run("MERGE (:n {email: 'a'})");
+    first.commit(TestDatabase.createBudget());
+
+    assertThat(store.getAllVertices()).hasSize(2);
+  }
+
   private void checkInterleavings(String setup, String text) {
+    checkInterleavings(setup, text, "MATCH (:n {key: 'a'})-[e:e]->() RETURN e.x");
+  }
+
+  private void checkInterleavings(String setup, String text, String countQuery) {
+    checkInterleavings(setup, text, text, countQuery);
+  }
+
+  private void checkInterleavings(String setup, String text, String secondText, String countQuery) {
     for (int batchIndex = 0; ; batchIndex++) {
       store.deleteAll();
       partial.run(setup);
@@ -72,7 +187,7 @@ class ConcurrentWriteTest {
       store.api.setBeforeBatch(
           _ -> {
             if (remainingCount.getAndDecrement() == 0) {
-              database.run(text);
+              database.run(secondText);
             }
           });
       runWithRetry(text);
@@ -81,7 +196,7 @@ class ConcurrentWriteTest {
         assertThat(batchIndex).isGreaterThan(1);
         return;
       }
-      assertThat(database.queryText("MATCH (:n {key: 'a'})-[e:e]->() RETURN e.x"))
+      assertThat(database.queryText(countQuery))
           .as("after %s, with a second run before batch %d", setup, batchIndex)
           .isEqualTo("[[2]]");
     }

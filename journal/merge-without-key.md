@@ -1,0 +1,34 @@
+# `MERGE` without a key
+
+## Problem
+
+A `MERGE` that found no match created its node under a random key, so two concurrent ones both succeeded. So did two merges of a
+relationship whose empty key was taken by a parallel one. The store has no predicate locks: its only condition is the version of one element.
+
+## Options
+
+Only the chosen one was built.
+
+| Option | Verdict |
+|---|---|
+| A key that is the hash of the pattern | Fails for good once that element's properties have changed |
+| The same, and a random key if it is taken | Duplicates again for every value that was ever changed |
+| A lock vertex per pattern | Exact, but it appears in streams, exports and scans, and needs a cleanup |
+| A sequence of keys per pattern, searched linearly | `MERGE (j {state: 'open'}) SET j.state = 'done'` reads all earlier jobs |
+| **That sequence, searched by doubling and bisection** | About 2 log2(n) reads after n changed elements, and one in the usual case |
+
+The search is a function of which keys are taken. A later merge therefore follows the same path until it reads the key that the earlier one chose:
+either that is free and the commits conflict, or it reads the new element and matches again. Keys that deletions have freed do not change this.
+
+Matching again is not enough by itself, because the match may read an in half or a follower that lags. If the elements that the search has read form
+the pattern and the match still finds nothing, the statement fails with a transient error.
+
+## What remains
+
+| Race | Why |
+|---|---|
+| An occupant that the first merge has passed over is deleted before the second one searches | The commit would have to check an element of another shard that it does not write |
+| `MERGE (a)-[:e]-(b)` against `MERGE (b)-[:e]-(a)` | The TCK requires the written direction, and the two edges have different deciding vertices |
+| A commit with `allow_partial` has written a path's node but not yet its edge | That looks like a path whose edge was deleted |
+
+`ConcurrentWriteTest` pins the first two. The key is an unsalted hash, so whoever reads it can test a guess of the original properties.
