@@ -6,8 +6,11 @@ import io.raftgraph.protocol.Limits;
 import io.raftgraph.protocol.v1.Schema;
 import io.raftgraph.protocol.v1.VertexSchema;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 
 /** Validates and compiles the property {@code indexes} of a schema's vertex labels. */
 final class IndexDeclarations {
@@ -28,7 +31,26 @@ final class IndexDeclarations {
                 namesByLabel.put(Slice.of(label), compileNames(label, vertex, schema.getStrict()));
               }
             });
+    checkUniqueNames(schema);
     return Map.copyOf(namesByLabel);
+  }
+
+  private static void checkUniqueNames(Schema schema) {
+    Set<String> names = new HashSet<>();
+    schema
+        .getVerticesMap()
+        .forEach(
+            (label, vertex) -> {
+              for (String property : new TreeSet<>(vertex.getIndexesList())) {
+                String name = IndexNames.getName(label, vertex, property);
+                if (!names.add(name)) {
+                  throw FieldChecks.createInvalidError(
+                      "indexes of " + ElementKind.VERTEX.describeLabel(label),
+                      "has a second index named %s; give one another name in index_names"
+                          .formatted(ElementKind.quoteName(name)));
+                }
+              }
+            });
   }
 
   private static void checkIndexNames(String label, VertexSchema vertex) {

@@ -8,6 +8,7 @@ import io.raftgraph.cypher.error.ErrorKind;
 import io.raftgraph.cypher.graph.IndexCommand;
 import io.raftgraph.cypher.graph.IndexedProperty;
 import io.raftgraph.cypher.graph.NamedIndex;
+import io.raftgraph.graph.schema.IndexNames;
 import io.raftgraph.protocol.v1.ApplySchemaRequest;
 import io.raftgraph.protocol.v1.ApplySchemaResponse;
 import io.raftgraph.protocol.v1.ErrorCode;
@@ -125,8 +126,9 @@ public final class IndexCatalog {
     VertexSchema.Builder vertex =
         schema.getVerticesOrDefault(target.label(), VertexSchema.getDefaultInstance()).toBuilder()
             .addIndexes(target.property());
-    String name = requireNonNullElse(command.name(), getDefaultName(target));
-    if (!name.equals(getDefaultName(target))) {
+    String defaultName = IndexNames.getDefaultName(target.label(), target.property());
+    String name = requireNonNullElse(command.name(), findUnusedName(schema, defaultName));
+    if (!name.equals(defaultName)) {
       vertex.putIndexNames(target.property(), name);
     }
     return schema.toBuilder().putVertices(target.label(), vertex.build()).build();
@@ -138,11 +140,11 @@ public final class IndexCatalog {
     if (matches.isEmpty() && command.ifExists()) {
       return schema;
     }
-    if (matches.size() != 1) {
+    if (matches.isEmpty()) {
       throw new CypherException(
           ErrorKind.INDEX_NOT_FOUND,
-          "%d indexes have the name %s; expected one. SHOW INDEXES lists them"
-              .formatted(matches.size(), CypherException.quote(command.name())));
+          "No index has the name %s; SHOW INDEXES lists them"
+              .formatted(CypherException.quote(command.name())));
     }
     IndexedProperty target = matches.getFirst().target();
     VertexSchema vertex = schema.getVerticesOrThrow(target.label());
@@ -166,17 +168,21 @@ public final class IndexCatalog {
             (label, vertex) -> {
               for (String property : vertex.getIndexesList()) {
                 IndexedProperty target = new IndexedProperty(label, property);
-                indexes.add(
-                    new NamedIndex(
-                        vertex.getIndexNamesOrDefault(property, getDefaultName(target)), target));
+                indexes.add(new NamedIndex(IndexNames.getName(label, vertex, property), target));
               }
             });
     indexes.sort(Comparator.comparing(NamedIndex::name));
     return indexes;
   }
 
-  private static String getDefaultName(IndexedProperty target) {
-    return target.label() + "_" + target.property();
+  private static String findUnusedName(Schema schema, String defaultName) {
+    Set<String> names =
+        listIndexes(schema).stream().map(NamedIndex::name).collect(Collectors.toSet());
+    String name = defaultName;
+    for (int suffix = 2; names.contains(name); suffix++) {
+      name = defaultName + "_" + suffix;
+    }
+    return name;
   }
 
   private GetSchemaResponse readSchema(Budget budget) {

@@ -3,6 +3,7 @@ package io.raftgraph.testing.cypher.cluster;
 import static io.raftgraph.cypher.value.Null.NULL;
 import static io.raftgraph.testing.cypher.fake.TestDatabase.catchError;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.raftgraph.client.Elements;
 import io.raftgraph.client.Mutations;
@@ -12,7 +13,11 @@ import io.raftgraph.cypher.error.ErrorKind;
 import io.raftgraph.cypher.execution.CompiledStatement;
 import io.raftgraph.cypher.plan.Notification;
 import io.raftgraph.cypher.transaction.Transaction;
+import io.raftgraph.protocol.v1.ApplySchemaRequest;
+import io.raftgraph.protocol.v1.ApplySchemaResponse;
 import io.raftgraph.protocol.v1.ScanVerticesRequest;
+import io.raftgraph.protocol.v1.Schema;
+import io.raftgraph.protocol.v1.VertexSchema;
 import io.raftgraph.testing.cypher.fake.ClusterStore;
 import io.raftgraph.testing.cypher.fake.TestDatabase;
 import io.raftgraph.testing.simulation.RandomLookups;
@@ -128,6 +133,33 @@ class IndexLookUpTest {
     database.run("DROP INDEX by_email");
     database.run("DROP INDEX by_email IF EXISTS");
     assertThat(database.queryText("SHOW INDEXES YIELD name")).isEqualTo("[[account_risk]]");
+  }
+
+  @Test
+  void indexesWithOneDefaultNameGetDifferentNames() {
+    database.run("CREATE INDEX FOR (n:a_b) ON (n.c)");
+    database.run("CREATE INDEX FOR (n:a) ON (n.b_c)");
+
+    database.run("DROP INDEX a_b_c");
+
+    assertThat(database.queryText("SHOW INDEXES YIELD name, properties"))
+        .isEqualTo("[[a_b_c_2, [b_c]]]");
+  }
+
+  @Test
+  void schemaWithTwoIndexesOfOneNameIsRefused() {
+    Schema schema =
+        Schema.newBuilder()
+            .putVertices("a", VertexSchema.newBuilder().addIndexes("b_c").build())
+            .putVertices("a_b", VertexSchema.newBuilder().addIndexes("c").build())
+            .build();
+
+    assertThatThrownBy(
+            () ->
+                store.cluster.call(
+                    ApplySchemaRequest.newBuilder().setSchema(schema).build(),
+                    ApplySchemaResponse.parser()))
+        .hasMessageContaining("index_names");
   }
 
   @Test
