@@ -46,6 +46,11 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} is short of disk or memory, and {{ $value }} shards run without it"}
 
+      - alert: AuditLogFailing
+        expr: increase(raftgraph_audit_failures_total[5m]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} cannot write its audit log"}
+
       - alert: NodeDown
         expr: up{job="raftgraph"} == 0
         for: 2m

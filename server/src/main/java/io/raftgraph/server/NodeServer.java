@@ -37,6 +37,7 @@ import io.raftgraph.server.stream.HttpSubscriber;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -49,6 +50,9 @@ import org.slf4j.LoggerFactory;
 public final class NodeServer {
   private static final Logger LOG = LoggerFactory.getLogger(NodeServer.class);
   private static final long DRAIN_POLL_NS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  /** The time beyond the shutdown timeout in which unfinished Cypher commits are answered. */
+  private static final long COMMIT_REPLY_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
 
   /** The requests that are being received take at most this fraction of the heap's size. */
   private static final int RECEIVE_BUDGET_DIVISOR = 16;
@@ -100,6 +104,7 @@ public final class NodeServer {
                 .orElse(directories.getDataDirectory().resolve("audit")),
             settings.get(ServerSettings.AUDIT_SIZE),
             config.getNodeId());
+    auditLog.registerMetrics(registry);
     api =
         new ApiContext(
             settings,
@@ -214,25 +219,38 @@ public final class NodeServer {
     grpcServer.stopAccepting();
     api.dispatchers().forEach(RequestDispatcher::stopAdmitting);
     cypher.stopAdmitting();
-    // A response is uncounted between two of its stages, and a small HTTP one always, so one idle
-    // poll
-    // is not enough.
-    int idlePollCount = 0;
-    do {
-      LockSupport.parkNanos(DRAIN_POLL_NS);
-      boolean isIdle =
-          requestMetrics.getPendingCount() == 0
-              && cypher.isIdle()
-              && api.sendBudget().isUnused()
-              && !grpcServer.hasOpenUnaryCalls()
-              && !boltServer.isResponding();
-      idlePollCount = isIdle ? idlePollCount + 1 : 0;
-    } while (idlePollCount < 2 && System.nanoTime() - deadlineNs < 0);
+    awaitIdle(
+        () ->
+            requestMetrics.getPendingCount() == 0
+                && isCypherIdle()
+                && api.sendBudget().isUnused()
+                && !grpcServer.hasOpenUnaryCalls(),
+        deadlineNs);
+    if (!isCypherIdle()) {
+      cypher.abandonCommits();
+      awaitIdle(this::isCypherIdle, System.nanoTime() + COMMIT_REPLY_TIMEOUT_NS);
+    }
     grpcServer
         .closeBatchStreams()
         .completeOnTimeout(null, deadlineNs - System.nanoTime(), TimeUnit.NANOSECONDS)
         .join();
     LOG.info("stopped");
+  }
+
+  private boolean isCypherIdle() {
+    return cypher.isIdle() && !boltServer.isResponding();
+  }
+
+  /**
+   * A response is uncounted between two of its stages, and a small HTTP one always, so one idle
+   * poll is not enough.
+   */
+  private static void awaitIdle(BooleanSupplier isIdle, long deadlineNs) {
+    int idlePollCount = 0;
+    do {
+      LockSupport.parkNanos(DRAIN_POLL_NS);
+      idlePollCount = isIdle.getAsBoolean() ? idlePollCount + 1 : 0;
+    } while (idlePollCount < 2 && System.nanoTime() - deadlineNs < 0);
   }
 
   /**

@@ -24,6 +24,14 @@ public final class BoltFailure extends RuntimeException {
         "The Bolt connections of this node hold too many large requests or unread results; retry with backoff");
   }
 
+  /** Replaces a code that would tell the client that nothing was written. */
+  public static BoltFailure createAfterCommit(BoltFailure cause) {
+    return new BoltFailure(
+        "Neo.DatabaseError.Statement.ExecutionFailed",
+        "The statement was committed, but its unread records were discarded. "
+            + cause.getMessage());
+  }
+
   public String getCode() {
     return code;
   }

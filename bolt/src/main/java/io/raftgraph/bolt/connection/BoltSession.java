@@ -9,6 +9,7 @@ import io.raftgraph.bolt.codec.Request.NotificationFilter;
 import io.raftgraph.cypher.error.CypherException;
 import io.raftgraph.cypher.error.ErrorKind;
 import io.raftgraph.cypher.session.CypherSession;
+import io.raftgraph.cypher.session.StatementSummary;
 import io.raftgraph.cypher.session.TransactionOptions;
 import java.time.Duration;
 import java.util.Map;
@@ -65,6 +66,9 @@ final class BoltSession implements Runnable {
   private NotificationFilter connectionFilter = new NotificationFilter(null, null);
   private NotificationFilter transactionFilter = connectionFilter;
 
+  /** Whether the last statement has committed writes, although its result may still be open. */
+  private boolean hasAutoCommitted;
+
   /** A failure that occurred between two requests, and answers the next one. */
   private @Nullable BoltFailure deferredFailure;
 
@@ -80,7 +84,12 @@ final class BoltSession implements Runnable {
     this.sessionOpener = sessionOpener;
     this.reader = reader;
     this.outbox = reader.outbox();
-    this.results = new ResultStreams(reader, context.memory(), context.idleTimeout());
+    this.results =
+        new ResultStreams(
+            reader,
+            context.memory(),
+            context.idleTimeout(),
+            () -> requireNonNull(session).checkAccess());
     this.requestMemory = new MemoryReservation(context.memory());
   }
 
@@ -154,7 +163,9 @@ final class BoltSession implements Runnable {
     }
   }
 
-  private void failRequest(BoltFailure failure, boolean isFatal) {
+  private void failRequest(BoltFailure cause, boolean isFatal) {
+    BoltFailure failure =
+        hasAutoCommitted && results.hasOpenResults() ? BoltFailure.createAfterCommit(cause) : cause;
     discardTransaction();
     if (outbox.isResponseDue()) {
       outbox.sendFailure(failure);
@@ -255,13 +266,16 @@ final class BoltSession implements Runnable {
     String text =
         run.statement().equals(AUTHENTICATION_PROBE) ? "RETURN 'neo4j' AS name" : run.statement();
     hasOpenWork = true;
+    hasAutoCommitted = false;
     results.runStatement(
-        consumer ->
-            ResponseMetadata.describeSummary(
-                options == null
-                    ? current.run(text, run.parameters(), consumer)
-                    : current.run(text, run.parameters(), options, consumer),
-                transactionFilter));
+        consumer -> {
+          StatementSummary summary =
+              options == null
+                  ? current.run(text, run.parameters(), consumer)
+                  : current.run(text, run.parameters(), options, consumer);
+          hasAutoCommitted = isAutoCommit && summary.isWriting() && summary.plan().isEmpty();
+          return ResponseMetadata.describeSummary(summary, transactionFilter);
+        });
   }
 
   private TransactionOptions applyOptions(Request.Options options) {

@@ -33,13 +33,16 @@ final class ResultStreams {
   private final MemoryPool pool;
   private final MemoryReservation memory;
   private final Duration idleTimeout;
+  private final Runnable accessCheck;
   private final Map<Long, Result> resultsByQueryId = new HashMap<>();
   private long lastQueryId = -1;
 
   /** The request that is being served; between calls, it waits for the running statement. */
   private @Nullable Fetch fetch;
 
-  ResultStreams(RequestReader reader, MemoryPool pool, Duration idleTimeout) {
+  /** {@code accessCheck} precedes each record, and throws if the client may no longer read. */
+  ResultStreams(RequestReader reader, MemoryPool pool, Duration idleTimeout, Runnable accessCheck) {
+    this.accessCheck = accessCheck;
     this.reader = reader;
     this.outbox = reader.outbox();
     this.pool = pool;
@@ -105,6 +108,7 @@ final class ResultStreams {
       byte[] record = result.records.remove();
       current.remainingCount--;
       if (!current.isDiscard) {
+        accessCheck.run();
         outbox.sendMessage(record);
       }
       result.resizeBuffer(-record.length - BYTES_PER_RECORD);

@@ -121,6 +121,29 @@ class BoltSessionTest {
         .contains("ttl=10", "role=ROUTE", "role=READ", "role=WRITE", "addresses=[a:1, b:2]");
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {2, LARGE_RECORD_COUNT})
+  void revokedTokenGetsNoFurtherRecord(long recordCount) throws IOException {
+    logOn();
+    client.sendRun("", recordCount).sendPull(1).readSuccess();
+    client.readRecords(0, 1).readSuccess();
+
+    cypher.isRevoked = true;
+
+    assertThat(client.sendPull(1).readFailureCode())
+        .isEqualTo("Neo.ClientError.Security.Unauthorized");
+  }
+
+  @Test
+  void failureAfterAnAutoCommitIsNoClientError() throws IOException {
+    logOn();
+    client.sendRun("write", 2).readSuccess();
+
+    cypher.isRevoked = true;
+
+    assertThat(client.sendPull(1).readFailureCode()).asString().startsWith("Neo.DatabaseError.");
+  }
+
   @Test
   void invalidTokenClosesTheConnection() throws IOException {
     openConnection(4);

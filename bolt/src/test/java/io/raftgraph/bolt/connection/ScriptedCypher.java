@@ -17,7 +17,8 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * A service whose statements return {@code $count} numbered records. Afterwards the statement
- * "fail" fails, and "block" waits for its cancellation. A failure of "batches" is a partial result.
+ * "fail" fails, and "block" waits for its cancellation. A failure of "batches" is a partial result,
+ * and only "write" writes.
  */
 final class ScriptedCypher implements CypherService {
   static final String TOKEN = "secret";
@@ -26,6 +27,8 @@ final class ScriptedCypher implements CypherService {
   final AtomicInteger commitCount = new AtomicInteger();
   final AtomicInteger openTransactionCount = new AtomicInteger();
   final AtomicInteger blockedStatementCount = new AtomicInteger();
+
+  volatile boolean isRevoked;
 
   @Override
   public CypherSession openSession(String token, String clientAddress) {
@@ -42,6 +45,13 @@ final class ScriptedCypher implements CypherService {
     @Override
     public String getPrincipal() {
       return "";
+    }
+
+    @Override
+    public void checkAccess() {
+      if (isRevoked) {
+        throw new CypherException(ErrorKind.UNAUTHENTICATED, "revoked token");
+      }
     }
 
     @Override
@@ -75,7 +85,7 @@ final class ScriptedCypher implements CypherService {
         throw new CypherException(ErrorKind.ARITHMETIC_ERROR, "failed");
       }
       return new StatementSummary(
-          false, new UpdateCounters(0, 0, 0, 0, 0, 0), Set.of(), List.of(), "");
+          text.equals("write"), new UpdateCounters(0, 0, 0, 0, 0, 0), Set.of(), List.of(), "");
     }
 
     @Override

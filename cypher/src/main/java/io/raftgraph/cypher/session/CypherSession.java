@@ -15,6 +15,9 @@ public interface CypherSession {
   /** Returns the name of the caller's credential; empty without authentication. */
   String getPrincipal();
 
+  /** Throws unless the caller may still read. It leaves the open transaction as it is. */
+  void checkAccess();
+
   /** Opens an explicit transaction. None may be open. */
   void begin(TransactionOptions options);
 

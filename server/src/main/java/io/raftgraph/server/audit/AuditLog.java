@@ -1,6 +1,8 @@
 package io.raftgraph.server.audit;
 
 import com.google.protobuf.Message;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.MeterRegistry;
 import io.raftgraph.engine.runtime.RequestContext;
 import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.v1.ErrorCode;
@@ -22,6 +24,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +64,8 @@ public final class AuditLog {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("audit").daemon().factory());
 
+  private final LongAdder failureCount = new LongAdder();
+
   // Guarded by this.
   private final Map<SampleKey, Long> countsBySampleKey = new HashMap<>();
   private List<QueuedRecord> queue = new ArrayList<>();
@@ -74,6 +79,12 @@ public final class AuditLog {
     var _ =
         writer.scheduleWithFixedDelay(
             this::endSampleInterval, SAMPLE_INTERVAL_S, SAMPLE_INTERVAL_S, TimeUnit.SECONDS);
+  }
+
+  /** Counts the records that were dropped, failed, or were not durable within their timeout. */
+  public void registerMetrics(MeterRegistry registry) {
+    FunctionCounter.builder("raftgraph.audit.failures", failureCount, LongAdder::sum)
+        .register(registry);
   }
 
   /**
@@ -171,6 +182,7 @@ public final class AuditLog {
   private synchronized CompletableFuture<Boolean> queueRecord(AuditRecord record) {
     // An outcome is exempt until twice the limit, so that large requests do not displace it.
     if (queuedBytes >= (record.request() == null ? 2 : 1) * MAX_QUEUED_BYTES) {
+      failureCount.increment();
       return CompletableFuture.completedFuture(false);
     }
     if (queue.isEmpty()) {
@@ -179,8 +191,10 @@ public final class AuditLog {
     queuedBytes +=
         RECORD_OVERHEAD_BYTES
             + (record.request() == null ? 0 : record.request().getSerializedSize());
-    queue.add(new QueuedRecord(record, new CompletableFuture<>()));
-    return queue.getLast().isDurable();
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
+    queue.add(new QueuedRecord(record, result));
+    var _ = result.thenAccept(isDurable -> failureCount.add(isDurable ? 0 : 1));
+    return result;
   }
 
   private synchronized List<QueuedRecord> takeQueue() {

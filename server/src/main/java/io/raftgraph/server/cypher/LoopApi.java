@@ -6,6 +6,7 @@ import io.raftgraph.engine.Engine;
 import io.raftgraph.engine.admission.RequestPriority;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.graph.schema.CompiledSchema;
+import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.AccessRole;
 import io.raftgraph.protocol.v1.ApplySchemaRequest;
@@ -20,7 +21,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 
@@ -38,6 +41,13 @@ record LoopApi(
     Supplier<StatementRun> run)
     implements NativeApi {
   private static final long BULK_RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long EXIT_POLL_INTERVAL_MS = 100;
+  private static final Reply EXIT_REPLY =
+      new Reply(
+          new byte[0],
+          Errors.createDetail(
+              ErrorCode.OUTCOME_UNKNOWN,
+              "this node is stopping, and node.shutdown_timeout has passed"));
 
   @Override
   public List<byte[]> readAll(List<? extends MessageLite> requests, Budget budget) {
@@ -70,7 +80,7 @@ record LoopApi(
     ErrorDetail refusal = principal.findRefusal(AccessRole.ROLE_WRITE);
     run.get().releaseTurn();
     return refusal == null
-        ? submitBatch(requests, Long.MAX_VALUE).join()
+        ? runWrites(requests)
         : Collections.nCopies(requests.size(), new Reply(new byte[0], refusal));
   }
 
@@ -79,8 +89,25 @@ record LoopApi(
     ErrorDetail refusal = principal.findRefusal(AccessRole.ROLE_ADMIN);
     run.get().releaseTurn();
     return refusal == null
-        ? submitBatch(List.of(request), Long.MAX_VALUE).join().getFirst()
+        ? runWrites(List.of(request)).getFirst()
         : new Reply(new byte[0], refusal);
+  }
+
+  private List<Reply> runWrites(List<? extends MessageLite> requests) {
+    CompletableFuture<List<Reply>> replies = submitBatch(requests, Long.MAX_VALUE);
+    while (!replies.isDone() && !isExiting()) {
+      try {
+        var _ = replies.get(EXIT_POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
+      } catch (InterruptedException | ExecutionException | TimeoutException _) {
+        // The budget remembers a cancellation, and getNow throws a failure.
+      }
+    }
+    return replies.getNow(Collections.nCopies(requests.size(), EXIT_REPLY));
+  }
+
+  @Override
+  public boolean isExiting() {
+    return run.get().isNodeExiting();
   }
 
   private CompletableFuture<List<Reply>> submitBatch(

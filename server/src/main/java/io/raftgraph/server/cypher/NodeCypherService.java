@@ -75,6 +75,7 @@ public final class NodeCypherService implements CypherService {
   private volatile @Nullable Engine engine;
   private volatile int shardCount;
   private volatile boolean isStopping;
+  private volatile boolean isExiting;
 
   public NodeCypherService(
       Settings settings, Authenticator authenticator, AuditLog auditLog, MeterRegistry registry) {
@@ -110,6 +111,18 @@ public final class NodeCypherService implements CypherService {
   /** Refuses further statements and commits, and ends the long statements. */
   public void stopAdmitting() {
     isStopping = true;
+  }
+
+  /**
+   * Makes the running commits report an unknown outcome. Without a reply, drivers would run their
+   * transactions again.
+   */
+  public void abandonCommits() {
+    isExiting = true;
+  }
+
+  boolean isExiting() {
+    return isExiting;
   }
 
   /** Returns whether no statement or commit runs, except those that wait for their clients. */

@@ -67,6 +67,11 @@ final class NodeSession implements CypherSession {
   }
 
   @Override
+  public void checkAccess() {
+    requireRole(AccessRole.ROLE_READ);
+  }
+
+  @Override
   public void begin(TransactionOptions options) {
     if (open != null) {
       discardTransaction();

@@ -135,6 +135,10 @@ final class StatementRun {
     }
   }
 
+  boolean isNodeExiting() {
+    return service.isExiting();
+  }
+
   /** Must precede a wait that nothing interrupts. */
   void releaseTurn() {
     turn.release();

@@ -1,7 +1,9 @@
 package io.raftgraph.server.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.raftgraph.engine.runtime.RequestContext;
 import io.raftgraph.protocol.v1.DeleteEdge;
 import io.raftgraph.protocol.v1.DeleteEdges;
@@ -87,6 +89,17 @@ class AuditLogTest {
 
     Files.delete(blocked);
     assertThat(runAction(log, REQUEST, context -> context.respond(REQUEST))).isEqualTo("OK");
+  }
+
+  @Test
+  void unwrittenRecordsAreCounted() throws IOException {
+    AuditLog log = new AuditLog(Files.createFile(directory.resolve("audit")), 1 << 20, 1);
+    SimpleMeterRegistry registry = new SimpleMeterRegistry();
+    log.registerMetrics(registry);
+
+    log.recordSampled(CALLER, "status", null);
+
+    await().until(() -> registry.get("raftgraph.audit.failures").functionCounter().count() == 1);
   }
 
   @Test

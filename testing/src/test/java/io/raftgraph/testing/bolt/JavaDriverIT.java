@@ -261,6 +261,22 @@ class JavaDriverIT {
   }
 
   @Test
+  void openResultEndsWithItsToken() {
+    String token = runTokenCommand("create streamer --roles read");
+    cluster.awaitToken(token);
+    try (Driver driver = cluster.openDriver("bolt", 3, AuthTokens.bearer(token));
+        Session session = driver.session()) {
+      Result endless =
+          session.run("UNWIND range(1, 99999) AS a UNWIND range(1, 99999) AS b RETURN b");
+      endless.next();
+
+      runTokenCommand("revoke streamer");
+
+      assertFails(() -> endless.forEachRemaining(_ -> {}), "Security.Unauthorized");
+    }
+  }
+
+  @Test
   void isolatedNodeStopsHonoringTokens() {
     try (Driver driver = cluster.openDriver("bolt", 1);
         Session session = driver.session()) {

@@ -183,7 +183,10 @@ final class Commit {
         recordReply(pending.get(i), replies.get(i));
       }
       pending = pending.stream().filter(part -> part.error != null && !part.isRefused()).toList();
-      if (pending.isEmpty() || hasNoEffect() || api.getMonotonicTimeNs() - deadlineNs >= 0) {
+      if (pending.isEmpty()
+          || hasNoEffect()
+          || api.isExiting()
+          || api.getMonotonicTimeNs() - deadlineNs >= 0) {
         return;
       }
       api.sleep(RETRY_DELAY_NS);

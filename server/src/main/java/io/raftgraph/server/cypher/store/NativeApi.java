@@ -23,13 +23,21 @@ public interface NativeApi {
    */
   List<byte[]> readAll(List<? extends MessageLite> requests, Budget budget);
 
-  /** Runs {@code requests} concurrently, and waits for all replies even after a cancellation. */
+  /**
+   * Runs {@code requests} concurrently, and waits for all replies even after a cancellation. Once
+   * {@link #isExiting}, their outcomes are unknown.
+   */
   List<Reply> writeAll(List<WriteRequest> requests);
 
   /**
    * Waits for the reply even after a cancellation, so {@code request} must have a short wait_ms.
    */
   Reply applySchema(ApplySchemaRequest request);
+
+  /** Returns whether the process is about to end, so that a commit must answer now. */
+  default boolean isExiting() {
+    return false;
+  }
 
   /** Waits before a retry. */
   void sleep(long durationNs);
