@@ -165,6 +165,7 @@ Every figure below is from its entry, which has the machine, the load and the no
 | [client-interfaces](client-interfaces.md) | Why do unary gRPC and HTTP cost more? | Convert JSON directly to and from bytes, and pace responses | HTTP from 2.50-2.57 to 1.67-2.40 times the Java client's server CPU |
 | [small-clients](small-clients.md) | Should a node hold results to save packets? | No; the prototype was **removed** | None: 14 to 27% fewer packets, but less CPU in only three of six pairs |
 | [python-client](python-client.md) | What shape has the Python client? | Dicts, converted by descriptors, on one asyncio implementation | Not compared with another design. It reaches 15,900 to 19,400 gets/s |
+| [console](console.md) | How does a browser show the graph safely? | Static modules that every node serves, on the public API of the same origin | Not measured |
 
 ## Benchmarks and profiles
 
