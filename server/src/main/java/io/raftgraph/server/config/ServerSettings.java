@@ -108,7 +108,7 @@ public final class ServerSettings {
       Setting.ofDuration(
           "node.cycle_interval",
           "1ms",
-          "While a node is busy: the least time between two WAL syncs, and between two cycles of an event loop from 60% CPU utilization on. Below that, cycles are down to 0.6 times as far apart.");
+          "While a node is busy: the least time between two WAL syncs, and between two cycles of an event loop, at high CPU utilization. With spare CPU they are closer. A lower value uses more CPU to shorten writes.");
   public static final Setting<Boolean> ASYNC_TEARDOWN =
       Setting.ofBoolean(
           "node.async_teardown",
