@@ -39,6 +39,9 @@ final class IndexController {
   /** The graph may have shrunk by then. */
   private static final long MEMORY_RETRY_DELAY_NS = TimeUnit.HOURS.toNanos(1);
 
+  /** Between two queries of the other nodes while the declared index is known not to fit. */
+  private static final long BLOCKED_QUERY_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
+
   private final Node node;
   private final UptimeClock uptime;
   private final EngineLoop loop;
@@ -58,6 +61,13 @@ final class IndexController {
   private long tickRound;
 
   private boolean isQueryingStates;
+  private long nextQueryTimeNs;
+
+  /**
+   * Until then, an index of an earlier layout is kept, because the declared one has exceeded the
+   * memory limit of another node. That node may be down meanwhile. Any thread reads it.
+   */
+  private volatile long rebuildBlockedUntilNs;
 
   private volatile TraversalIndexStatus status;
 
@@ -115,6 +125,7 @@ final class IndexController {
    */
   void replaceLayout(IndexLayout newLayout) {
     layout = newLayout;
+    rebuildBlockedUntilNs = 0;
     if (newLayout.isEmpty() || (status.getState() != State.READY && !hasDeclaredIndex())) {
       replaceIndex(!newLayout.isEmpty());
     }
@@ -151,7 +162,7 @@ final class IndexController {
 
   /** Replaces an index of an earlier layout once no other node precedes this one. */
   private void awaitRebuildTurn() {
-    if (hasDeclaredIndex() || isQueryingStates) {
+    if (hasDeclaredIndex() || isQueryingStates || loop.getNowNs() < nextQueryTimeNs) {
       return;
     }
     isQueryingStates = true;
@@ -161,13 +172,23 @@ final class IndexController {
         queriedLayout,
         states -> {
           isQueryingStates = false;
-          if (live != null
-              && layout.equals(queriedLayout)
-              && !hasDeclaredIndex()
-              && (status.getState() != State.READY || !hasPredecessor(states))) {
-            replaceIndex(true);
+          if (live != null && layout.equals(queriedLayout) && !hasDeclaredIndex()) {
+            onOtherStates(states);
           }
         });
+  }
+
+  private void onOtherStates(Map<Integer, State> states) {
+    if (states.containsValue(State.MEMORY_LIMIT)) {
+      rebuildBlockedUntilNs = loop.getNowNs() + MEMORY_RETRY_DELAY_NS;
+    } else if (states.containsValue(State.READY)) {
+      rebuildBlockedUntilNs = 0;
+    }
+    if (loop.getNowNs() < rebuildBlockedUntilNs) {
+      nextQueryTimeNs = loop.getNowNs() + BLOCKED_QUERY_INTERVAL_NS;
+    } else if (status.getState() != State.READY || !hasPredecessor(states)) {
+      replaceIndex(true);
+    }
   }
 
   /** Nodes that still answer with an earlier layout take their turns in the order of their ids. */
@@ -188,6 +209,7 @@ final class IndexController {
       live.stop();
       live = null;
     }
+    rebuildBlockedUntilNs = 0;
     openIndexes.removeIf(LiveIndex::isClosed);
     if (buildsIndex) {
       int shardCount = loop.getTopology().getShardCount();
@@ -251,7 +273,15 @@ final class IndexController {
               .setRemedy(
                   "Raise index.memory.size and restart the node, or declare less in the schema's traversal_index.");
       default -> {
-        return List.of();
+        if (rebuildBlockedUntilNs == 0) {
+          return List.of();
+        }
+        problem
+            .setDescription(
+                "Node %d keeps the traversal index of an earlier schema, because the declared one exceeds index.memory.size on another node."
+                    .formatted(loop.getNodeId()))
+            .setRemedy(
+                "Declare less in the schema's traversal_index, or raise index.memory.size on all index nodes and restart them one at a time.");
       }
     }
     return List.of(problem.build());

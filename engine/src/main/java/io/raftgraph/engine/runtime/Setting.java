@@ -46,15 +46,21 @@ public record Setting<T>(
 
   /** Returns a size whose default is half of the machine's memory. */
   public static Setting<Long> ofMemorySize(String key, String description) {
+    return ofMemorySize(key, 2, description);
+  }
+
+  /** Returns a size whose default is the machine's memory divided by {@code divisor}. */
+  public static Setting<Long> ofMemorySize(String key, int divisor, String description) {
     return new Setting<>(
         key,
         "auto",
-        description + " auto is half of the machine's memory.",
+        "%s auto is %s of the machine's memory."
+            .formatted(description, divisor == 2 ? "half" : "1/" + divisor),
         text ->
             text.equals("auto")
                 ? ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)
                         .getTotalMemorySize()
-                    / 2
+                    / divisor
                 : parseSize(text));
   }
 

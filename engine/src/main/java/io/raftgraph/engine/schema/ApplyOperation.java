@@ -158,7 +158,7 @@ final class ApplyOperation {
       states.values().retainAll(Set.of(TraversalIndexStatus.State.MEMORY_LIMIT));
       context.fail(
           ErrorCode.LIMIT_EXCEEDED,
-          "the schema is in force, but its traversal_index needs more than index.memory.size on the nodes %s, which read the shards instead; raise that setting, or declare less"
+          "the schema is in force, but its traversal_index needs more than index.memory.size on the nodes %s, which read the shards instead, while other index nodes keep their earlier index; raise that setting, or declare less"
               .formatted(states.keySet()));
     } else if (!states.containsValue(TraversalIndexStatus.State.BUILDING)) {
       context.respond(ApplySchemaResponse.newBuilder().setVersion(state.version()).build());

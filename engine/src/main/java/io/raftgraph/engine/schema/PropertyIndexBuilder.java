@@ -20,15 +20,17 @@ import java.util.concurrent.TimeUnit;
 final class PropertyIndexBuilder implements ReplicaListener {
   private static final int SLICE_BYTES = 16 << 10;
 
-  /** For a replica that is catching up, or whose slice has failed. */
+  /** For a replica that is catching up, lacks memory, or whose slice has failed. */
   private static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
   private final BackgroundQueue queue;
+  private final PropertyIndexMemory memory;
 
   /** The replicas with a queued or delayed slice, of all loops of the node. */
   private final Set<Replica> buildingReplicas = ConcurrentHashMap.newKeySet();
 
-  PropertyIndexBuilder(BackgroundQueue queue, MeterRegistry registry) {
+  PropertyIndexBuilder(BackgroundQueue queue, PropertyIndexMemory memory, MeterRegistry registry) {
+    this.memory = memory;
     this.queue = queue;
     Gauge.builder("raftgraph.property.index.building.replicas", buildingReplicas::size)
         .register(registry);
@@ -42,12 +44,18 @@ final class PropertyIndexBuilder implements ReplicaListener {
   }
 
   @Override
+  public void onClosed(Replica replica) {
+    memory.removeReplica(replica);
+  }
+
+  @Override
   public void onStateReplaced(Replica replica) {
     replica
         .getState()
         .addSystemValueListener(
             (_, key, _) -> {
               if (key.equals(ShardSchema.KEY)) {
+                memory.onSchemaChanged(replica);
                 startBuild(replica);
               }
             });
@@ -68,6 +76,7 @@ final class PropertyIndexBuilder implements ReplicaListener {
     if (replica.isClosed() || getIndexes(replica).isComplete()) {
       buildingReplicas.remove(replica);
     } else if (replica.isCurrent()
+        && memory.permitsBuild(replica)
         && new TaskGuard(replica, "the build of a property index")
             .runStep(() -> queue.chargeBytes(getIndexes(replica).extendIndexes(SLICE_BYTES)))) {
       submitSlice(replica);

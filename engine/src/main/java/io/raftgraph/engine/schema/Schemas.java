@@ -22,10 +22,17 @@ public final class Schemas {
               "64MiB",
               "Per node and second: the stored data that a schema change validates, or from which property indexes are built. A row counts as 64 bytes plus its properties.")
           .requirePositive();
-  public static final List<Setting<?>> SETTINGS = List.of(SCAN_RATE);
+  private static final Setting<Long> PROPERTY_INDEX_MEMORY_SIZE =
+      Setting.ofMemorySize(
+              "property_index.memory.size",
+              8,
+              "The most native memory of a node's property indexes. Beyond it, the node drops those of single shards, whose lookups then scan.")
+          .requirePositive();
+  public static final List<Setting<?>> SETTINGS = List.of(SCAN_RATE, PROPERTY_INDEX_MEMORY_SIZE);
 
   private final SchemaCache cache;
   private final BackgroundQueue scanQueue;
+  private final PropertyIndexMemory indexMemory;
   private final PropertyIndexBuilder indexBuilder;
 
   /** {@code metadata} is the store of the control loop. */
@@ -34,7 +41,10 @@ public final class Schemas {
     scanQueue =
         scheduler.createQueue(
             BackgroundScheduler.Priority.MAINTENANCE, node.getConfig().settings().get(SCAN_RATE));
-    indexBuilder = new PropertyIndexBuilder(scanQueue, node.getPlatform().getMeterRegistry());
+    indexMemory =
+        new PropertyIndexMemory(node, node.getConfig().settings().get(PROPERTY_INDEX_MEMORY_SIZE));
+    indexBuilder =
+        new PropertyIndexBuilder(scanQueue, indexMemory, node.getPlatform().getMeterRegistry());
   }
 
   /** Returns the layout of the newest accepted schema that the node knows. Thread-safe. */
@@ -54,6 +64,7 @@ public final class Schemas {
     ValidationPage.install(replicas, scanQueue);
     SummaryPage.install(replicas, scanQueue);
     replicas.addListener(indexBuilder);
+    indexMemory.install(loop, replicas);
     SchemaController.install(replicas);
     StrictQueryGate.install(loop, cache);
     loop.getEndpoints()

@@ -25,6 +25,9 @@ final class PropertyIndex {
   final Slice property;
   long builtHashLimit;
 
+  /** Whether the index was emptied for lack of memory, and is not to be built. */
+  boolean isDropped;
+
   /** In key order. None is empty. */
   private final LongArrayList blocks = new LongArrayList();
 
@@ -34,6 +37,16 @@ final class PropertyIndex {
 
   boolean isComplete() {
     return builtHashLimit == COMPLETE_HASH_LIMIT;
+  }
+
+  boolean isBuilding() {
+    return !isDropped && !isComplete();
+  }
+
+  void drop() {
+    freeBlocks();
+    builtHashLimit = 0;
+    isDropped = true;
   }
 
   long getMemoryBytes() {

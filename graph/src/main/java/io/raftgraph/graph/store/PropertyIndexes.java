@@ -42,27 +42,54 @@ public final class PropertyIndexes {
 
   /**
    * Replaces the declarations. Existing indexes are kept, and new ones need {@link #extendIndexes}.
+   * So do the dropped ones if another declaration ends, because its memory may suffice for them.
    */
   public void setDeclarations(Map<Slice, List<Slice>> propertiesByLabel) {
-    List<PropertyIndex> dropped = new ArrayList<>(streamIndexes().toList());
+    List<PropertyIndex> removed = new ArrayList<>(streamIndexes().toList());
     Map<Slice, List<PropertyIndex>> declared = new HashMap<>();
     propertiesByLabel.forEach(
         (label, properties) -> {
           for (Slice property : properties) {
             PropertyIndex existing = findIndex(label, property);
-            dropped.remove(existing);
+            removed.remove(existing);
             declared
                 .computeIfAbsent(label, _ -> new ArrayList<>())
                 .add(existing == null ? new PropertyIndex(property) : existing);
           }
         });
     indexesByLabel = declared;
-    dropped.forEach(PropertyIndex::freeBlocks);
+    removed.forEach(PropertyIndex::freeBlocks);
+    if (!removed.isEmpty()) {
+      streamIndexes().forEach(index -> index.isDropped = false);
+    }
   }
 
-  /** Returns whether every declared index covers all rows. */
+  /** Returns whether every declared index covers all rows, or is dropped. */
   public boolean isComplete() {
-    return streamIndexes().allMatch(PropertyIndex::isComplete);
+    return streamIndexes().noneMatch(PropertyIndex::isBuilding);
+  }
+
+  /** Frees the largest unfinished index, or else the largest one. Its lookups then scan. */
+  public void dropIndex() {
+    streamIndexes()
+        .filter(index -> !index.isDropped)
+        .max(
+            Comparator.comparing(PropertyIndex::isBuilding)
+                .thenComparingLong(PropertyIndex::getMemoryBytes)
+                .thenComparing(index -> index.property.toUtf8String()))
+        .ifPresent(PropertyIndex::drop);
+  }
+
+  /** Returns the dropped indexes, each as its label, a dot and its property. */
+  public List<String> listDroppedIndexes() {
+    List<String> names = new ArrayList<>();
+    indexesByLabel.forEach(
+        (label, indexes) ->
+            indexes.stream()
+                .filter(index -> index.isDropped)
+                .map(index -> label.toUtf8String() + "." + index.property.toUtf8String())
+                .forEach(names::add));
+    return names;
   }
 
   /** Returns the native memory of the indexes of all stores. Thread-safe. */
@@ -82,6 +109,7 @@ public final class PropertyIndexes {
   public int extendIndexes(int maxCostBytes) {
     long startHash =
         streamIndexes()
+            .filter(PropertyIndex::isBuilding)
             .mapToLong(index -> index.builtHashLimit)
             .min()
             .orElse(PropertyIndex.COMPLETE_HASH_LIMIT);
@@ -189,7 +217,7 @@ public final class PropertyIndexes {
       }
       costBytes += ROW_COST_BYTES + addCurrentRow();
     }
-    for (PropertyIndex index : streamIndexes().toList()) {
+    for (PropertyIndex index : streamIndexes().filter(PropertyIndex::isBuilding).toList()) {
       index.builtHashLimit = Math.max(index.builtHashLimit, endHash);
     }
     return costBytes;
@@ -204,7 +232,8 @@ public final class PropertyIndexes {
     Slice properties = cursor.readStoredProperties();
     int costBytes = properties.length();
     for (PropertyIndex index : indexes) {
-      if (cursor.getScanHash() >= index.builtHashLimit
+      if (!index.isDropped
+          && cursor.getScanHash() >= index.builtHashLimit
           && !newKey.wrap(writeKey(properties, index.property, newKeyBuffer)).isEmpty()) {
         index.addEntry(newKey, cursor.getScanHash());
         costBytes += ROW_COST_BYTES;

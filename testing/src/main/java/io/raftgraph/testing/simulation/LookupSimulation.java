@@ -47,6 +47,10 @@ final class LookupSimulation {
     Scheduler scheduler = new Scheduler(new SplittableRandom(seed));
     Profile profile = Profile.draw(scheduler);
     // At the lowest rate, a build outlasts many lookups and faults.
+    // The low limit holds only a few blocks, so indexes are dropped while lookups run.
+    profile
+        .settings()
+        .put("property_index.memory.size", scheduler.drawElement(List.of("12KiB", "1GiB", "1GiB")));
     profile.settings().put("schema.scan.rate", scheduler.drawElement(List.of("16KiB", "64MiB")));
     try (SimulatedCluster cluster = new SimulatedCluster(scheduler, profile, coverage)) {
       cluster.logEvent(profile.toString());

@@ -17,6 +17,8 @@ import io.raftgraph.protocol.v1.Filter;
 import io.raftgraph.protocol.v1.Mutation;
 import io.raftgraph.protocol.v1.ScanVerticesRequest;
 import io.raftgraph.protocol.v1.ScanVerticesResponse;
+import io.raftgraph.protocol.v1.StatusRequest;
+import io.raftgraph.protocol.v1.StatusResponse;
 import io.raftgraph.protocol.v1.Vertex;
 import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.testing.simulation.BlockingCluster;
@@ -106,6 +108,37 @@ final class PropertyIndexTest {
         31);
     declareIndexes("");
     assertThat(listIndexes()).allMatch(indexes -> indexes.getMemoryBytes() == 0);
+  }
+
+  @Test
+  void declarationAboveTheMemoryLimitScansAndDisplacesNoIndex() {
+    cluster = new BlockingCluster(1, Map.of("property_index.memory.size", "256KiB"));
+    putAccounts(6000);
+    declareIndexes("'risk'");
+
+    declareIndexes("'email', 'risk'");
+    cluster.runFor(Duration.ofSeconds(2));
+
+    assertExaminesOnlyMatches("{'property': 'risk', 'eq': 7}", 60);
+    assertScansForMatches("{'property': 'email', 'starts_with': 'user12'}", 111);
+    assertThat(sumIndexBytes()).isLessThanOrEqualTo(NODE_COUNT * (256L << 10));
+    assertThat(getStatusText()).contains("need more than 256KiB, so lookups by account.email scan");
+  }
+
+  @Test
+  void growthAboveTheMemoryLimitDropsIndexesUntilAnotherIsRemoved() {
+    cluster = new BlockingCluster(1, Map.of("property_index.memory.size", "352KiB"));
+    declareIndexes("'email', 'risk'");
+    String filter = "{'property': 'email', 'starts_with': 'user12'}";
+
+    putAccounts(6000);
+    cluster.runFor(Duration.ofSeconds(4));
+    assertScansForMatches(filter, 111);
+    assertThat(sumIndexBytes()).isLessThanOrEqualTo(NODE_COUNT * (352L << 10));
+
+    declareIndexes("'email'");
+    assertExaminesOnlyMatches(filter, 111);
+    assertThat(getStatusText()).doesNotContain("property indexes");
   }
 
   @Test
@@ -256,6 +289,20 @@ final class PropertyIndexTest {
               : Mutations.putVertex(vertex, lookups.drawProperties()));
     }
     cluster.write(mutations);
+  }
+
+  private void assertScansForMatches(String filter, int expectedCount) {
+    List<ScanVerticesResponse> pages = readPages(createScan(filter).build());
+    assertThat(pages.getFirst().getUsedPropertyIndex()).isFalse();
+    assertThat(collectVertices(pages)).hasSize(expectedCount);
+  }
+
+  private long sumIndexBytes() {
+    return listIndexes().stream().mapToLong(PropertyIndexes::getMemoryBytes).sum();
+  }
+
+  private String getStatusText() {
+    return cluster.call(StatusRequest.getDefaultInstance(), StatusResponse.parser()).toString();
   }
 
   private void putAccounts(int count) {

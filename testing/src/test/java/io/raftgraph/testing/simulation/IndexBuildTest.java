@@ -2,6 +2,7 @@ package io.raftgraph.testing.simulation;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.raftgraph.client.Elements;
 import io.raftgraph.client.Mutations;
@@ -13,6 +14,8 @@ import io.raftgraph.protocol.v1.GetResponse;
 import io.raftgraph.protocol.v1.SafeToStopRequest;
 import io.raftgraph.protocol.v1.SafeToStopResponse;
 import io.raftgraph.protocol.v1.Schema;
+import io.raftgraph.protocol.v1.StatusRequest;
+import io.raftgraph.protocol.v1.StatusResponse;
 import io.raftgraph.protocol.v1.TraversalIndexStatus;
 import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.testing.history.Workload;
@@ -69,6 +72,41 @@ class IndexBuildTest {
       assertThat(checkSafeToStop(cluster, 3).getBuildingIndexNodesList()).containsExactly(1);
       assertThat(checkSafeToStop(cluster, 3).getSafe()).isFalse();
       assertThat(checkSafeToStop(cluster, 1).getBuildingIndexNodesList()).isEmpty();
+    }
+  }
+
+  @Test
+  void declarationAboveTheMemoryLimitDropsOnlyOneIndex() {
+    Map<String, String> settings =
+        Map.of("node.traversal_index", "true", "index.memory.size", "5MiB");
+    try (BlockingCluster cluster = new BlockingCluster(1, settings)) {
+      // Only an index with whole edges stores this property.
+      for (int index = 0; index < 60; index++) {
+        VertexId target = Elements.createVertexId("account", "a" + index);
+        cluster.write(
+            List.of(
+                Mutations.putEdge(
+                    VERTEX, "transfer", target, "k", Map.of("padding", "x".repeat(50 << 10)))));
+      }
+      applySchema(cluster, OTHER_SCHEMA);
+
+      assertThatThrownBy(() -> applySchema(cluster, IndexedCluster.SCHEMA))
+          .hasMessageContaining("index.memory.size on the nodes [1]");
+      cluster.runFor(Duration.ofSeconds(5));
+      assertThat(countReadyNodes(cluster)).isEqualTo(2);
+      assertThat(
+              cluster.call(StatusRequest.getDefaultInstance(), StatusResponse.parser()).toString())
+          .contains("Node 2 keeps the traversal index", "Node 3 keeps the traversal index");
+
+      cluster.crashNode(1, Duration.ofSeconds(10));
+      cluster.runFor(Duration.ofSeconds(20));
+      assertThat(countReadyNodes(cluster)).isEqualTo(2);
+
+      applySchema(cluster, OTHER_SCHEMA);
+      assertThat(countReadyNodes(cluster)).isEqualTo(3);
+      assertThat(
+              cluster.call(StatusRequest.getDefaultInstance(), StatusResponse.parser()).toString())
+          .doesNotContain("traversal index");
     }
   }
 
