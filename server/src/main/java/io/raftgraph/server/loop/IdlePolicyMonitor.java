@@ -61,15 +61,13 @@ final class IdlePolicyMonitor {
   }
 
   /** Also resets a thread of normal priority that has inherited the idle policy. */
-  private void updatePolicy(int threadId, boolean isBusy, int normalNice) {
+  private void updatePolicy(int threadId, boolean isBusy, int processNice) {
     ThreadStat previous = watchedThreads.remove(threadId);
     ThreadStat stat = ThreadStat.read(threadId);
     if (stat == null) {
       return;
     }
-    // A loop that interprets cold code leaves no idle time until the first tier has compiled it.
-    boolean isWatched =
-        isBusy && stat.nice() > normalNice && !stat.name().startsWith("C1 Compiler");
+    boolean isWatched = isBusy && stat.hasLowPriority(processNice);
     boolean isIdle = isWatched && (previous == null || !stat.isStarvingSince(previous));
     if (isIdle != (stat.policy() == ThreadStat.SCHED_IDLE)) {
       setPolicy(threadId, isIdle);

@@ -64,6 +64,14 @@ record ThreadStat(String name, char state, long cpuTicks, int nice, int policy) 
         Integer.parseInt(fields[38]));
   }
 
+  /** Returns whether the thread should run only while the event loops are idle. */
+  boolean hasLowPriority(int processNice) {
+    // The JVM gives its normal threads the nice value 0 even if that of the process is negative.
+    // One of them runs the safepoints, which stop all loops.
+    // A loop that interprets cold code leaves no idle time until the first tier has compiled it.
+    return nice > Math.max(0, processNice) && !name.startsWith("C1 Compiler");
+  }
+
   /**
    * Returns whether the thread was runnable in both samples and either hardly ran between them or
    * has starved before.

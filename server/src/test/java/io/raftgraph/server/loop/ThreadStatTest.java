@@ -6,6 +6,16 @@ import org.junit.jupiter.api.Test;
 
 class ThreadStatTest {
   @Test
+  void normalThreadsOfAProcessWithANegativeNiceValueHaveNoLowPriority() {
+    assertThat(new ThreadStat("VM Thread", 'R', 1, 0, ThreadStat.SCHED_OTHER).hasLowPriority(-12))
+        .isFalse();
+    assertThat(new ThreadStat("bulk-0", 'R', 1, 8, ThreadStat.SCHED_OTHER).hasLowPriority(-12))
+        .isTrue();
+    assertThat(new ThreadStat("bulk-0", 'R', 1, 8, ThreadStat.SCHED_OTHER).hasLowPriority(8))
+        .isFalse();
+  }
+
+  @Test
   void parsesALineWhoseThreadNameHasSpacesAndParentheses() {
     String line =
         "71 (C2 (x) y) R 1 2 3 0 -1 64 9 0 0 0 120 7 0 0 30 10 41 0 5 6 7 8 9 10 11 0 0 0 0 0 0 0 0 0 -1 3 0 5 0 0 0";
