@@ -12,6 +12,7 @@ import io.raftgraph.protocol.v1.Change;
 import io.raftgraph.protocol.v1.ErrorCode;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -34,7 +35,6 @@ public final class ReconnectBenchmark {
   private static final int RETENTION_PERCENT = 55;
   private static final int MIN_STORM_SECONDS = 3;
   private static final long RESUME_LIMIT_MS = 2000;
-  private static final double LIVE_RATIO_LIMIT = 1.5;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
@@ -179,14 +179,13 @@ public final class ReconnectBenchmark {
     Period steady =
         Period.summarize(result, getSecond(STEADY_PERCENT), getSecond(BEHIND_STOP_PERCENT));
     Period storm = Period.summarize(result, stormSecond, stormEnd);
-    double ratio =
-        Math.max(
-            storm.write().p99Ms() / steady.write().p99Ms(),
-            storm.check().p99Ms() / steady.check().p99Ms());
+    double ratio = storm.computeP99Ratio(steady);
     long resumeMs = Math.max(crashSilenceMs, stormResumeMs);
     long violationCount = result.violations().getCount();
+    List<String> failedLimits = listFailedLimits(steady, storm, resumeMs, violationCount);
     return new ReconnectReport(
-        violationCount == 0 && resumeMs <= RESUME_LIMIT_MS && ratio <= LIVE_RATIO_LIMIT,
+        failedLimits.isEmpty(),
+        failedLimits,
         resumeMs,
         Math.ceil(100 * ratio) / 100,
         violationCount,
@@ -206,6 +205,18 @@ public final class ReconnectBenchmark {
             .mapToObj(second -> Period.summarize(result, second, second + 1).write().p99Ms())
             .toList(),
         result.violations().getExamples());
+  }
+
+  private static List<String> listFailedLimits(
+      Period steady, Period storm, long resumeMs, long violationCount) {
+    List<String> failedLimits = new ArrayList<>(storm.listFailedRatioLimits(steady));
+    if (resumeMs > RESUME_LIMIT_MS) {
+      failedLimits.add("consumers resume within 2 s");
+    }
+    if (violationCount > 0) {
+      failedLimits.add("no violation");
+    }
+    return failedLimits;
   }
 
   private ClientGroup connectClients() {

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record ReconnectReport(
     boolean passed,
+    List<String> failedLimits,
     long resumeMaxMs,
     double liveP99Ratio,
     long violationCount,

@@ -9,7 +9,6 @@ import io.raftgraph.bench.payments.Period;
 import io.raftgraph.bench.payments.Scenario;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
@@ -20,7 +19,6 @@ import java.util.function.Function;
  * latency during the activity with that before it.
  */
 public abstract class Disturbance implements Scenario {
-  private static final double MAX_P99_RATIO = 1.5;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
   /**
@@ -81,18 +79,10 @@ public abstract class Disturbance implements Scenario {
               endSeconds <= runSeconds,
               electionCount,
               ratio);
-      List<String> failedLimits = new ArrayList<>();
-      if (ratio > MAX_P99_RATIO) {
-        failedLimits.add("live p99 at most 1.5x");
-      }
-      // Nothing raises the p99 of a cluster that is overloaded already.
-      if (normal.check().lateCount() * 100 > normal.check().count()) {
-        failedLimits.add("99% of risk checks within 50 ms before the disturbance");
-      }
       return new Report(
           Map.of("disturbance", effect),
           List.of(before, during),
-          isBackgroundWork() ? failedLimits : null);
+          isBackgroundWork() ? disturbed.listFailedRatioLimits(normal) : null);
     };
   }
 

@@ -26,14 +26,15 @@ public final class NodeAddition extends Disturbance {
   @Override
   public void prepareCluster(BenchmarkSession session) {
     nodeIds.forEach(id -> session.getControl().runCommand("admin", "drain", "--node=" + id));
+    // No replica returns before a rebalance.
+    nodeIds.parallelStream()
+        .forEach(
+            id -> session.getControl().runCommand("admin", "drain", "--cancel", "--node=" + id));
   }
 
   @Override
   void runActivity(BenchmarkSession session, PaymentRun run) {
     session.reportProgress("Moving replicas to the nodes " + nodeIds);
-    nodeIds.parallelStream()
-        .forEach(
-            id -> session.getControl().runCommand("admin", "drain", "--cancel", "--node=" + id));
     session.getControl().runCommand("admin", "rebalance");
   }
 
