@@ -26,20 +26,27 @@ import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
 
 /**
  * The only writer of the cluster map. Active on the control loop of the metadata leader; it keeps
- * no state of its own.
+ * no durable state of its own.
  */
 final class MembershipController {
   private static final long PLAN_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long MAX_RESPONSIVE_SILENCE_NS = TimeUnit.SECONDS.toNanos(3);
+
+  /**
+   * A node without spare capacity receives a replica this often, so that every rebalancing ends.
+   */
+  private static final long BUSY_MOVE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
 
   private final EngineLoop loop;
   private final VersionAnnouncer announcer;
   private final DiskStallReports stallReports;
   private final ClusterCapacity capacity;
   private final long deadTimeoutNs;
+  private long nextBusyMoveNs;
 
   MembershipController(EngineLoop loop, VersionAnnouncer announcer, ClusterCapacity capacity) {
     this.capacity = capacity;
@@ -151,9 +158,26 @@ final class MembershipController {
                       && !capacity.hasShortage(nodeId),
               nodeId ->
                   Math.max(announcer.getSilenceNs(nodeId), capacity.getSuspensionDurationNs(nodeId))
-                      > deadTimeoutNs)
+                      > deadTimeoutNs,
+              createRebalancingLimit())
           .planMoves();
     }
+  }
+
+  /**
+   * Under live traffic, a node receives one replica at a time, and only while it has spare
+   * capacity. The JVM of a new node needs that capacity to compile. See journal/bad-days.md.
+   */
+  private IntUnaryOperator createRebalancingLimit() {
+    long nowNs = loop.getNowNs();
+    if (!loop.getNode().getLoad().hasLiveTraffic(nowNs)) {
+      return _ -> MovePlanner.MAX_INCOMING_MOVES_PER_NODE;
+    }
+    if (nowNs >= nextBusyMoveNs) {
+      nextBusyMoveNs = nowNs + BUSY_MOVE_INTERVAL_NS;
+      return _ -> 1;
+    }
+    return nodeId -> loop.getNode().getPeerHealth().canTakeLoad(nodeId) ? 1 : 0;
   }
 
   /** Treats a stalled destination like a dead one. Its other replicas stay until it is drained. */

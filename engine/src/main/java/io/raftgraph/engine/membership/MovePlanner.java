@@ -10,22 +10,34 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 
 /**
  * Decides the next moves: first off dead and draining nodes, then into further racks, then toward
  * even replica and leader counts.
  */
 final class MovePlanner {
-  private static final int MAX_INCOMING_MOVES_PER_NODE = 4;
+  static final int MAX_INCOMING_MOVES_PER_NODE = 4;
 
   private final MapEditor map;
   private final IntPredicate isResponsive;
   private final IntPredicate isDead;
+  private final IntUnaryOperator getRebalancingLimit;
+  private boolean hasPostponedMove;
 
-  MovePlanner(MapEditor map, IntPredicate isResponsive, IntPredicate isDead) {
+  /**
+   * {@code getRebalancingLimit} maps a node id to the number of incoming moves from which no
+   * rebalancing move to that node starts. Moves off dead and draining nodes ignore it.
+   */
+  MovePlanner(
+      MapEditor map,
+      IntPredicate isResponsive,
+      IntPredicate isDead,
+      IntUnaryOperator getRebalancingLimit) {
     this.map = map;
     this.isResponsive = isResponsive;
     this.isDead = isDead;
+    this.getRebalancingLimit = getRebalancingLimit;
   }
 
   void planMoves() {
@@ -66,14 +78,16 @@ final class MovePlanner {
   }
 
   private void rebalance() {
+    hasPostponedMove = false;
     spreadAcrossRacks();
-    for (int shard = 0; shard < map.getShardCount(); shard++) {
+    for (int shard : listShardsByDescendingLoad()) {
       for (int nodeId : map.getPlacements().get(shard).getNodesList()) {
         startMove(shard, nodeId, map.getReplicaCount(nodeId) - 2, 0);
       }
     }
-    if (map.getPlacements().stream()
-        .allMatch(placement -> placement.getJoiningNode() == Topology.NO_NODE)) {
+    if (!hasPostponedMove
+        && map.getPlacements().stream()
+            .allMatch(placement -> placement.getJoiningNode() == Topology.NO_NODE)) {
       boolean hasShifted = true;
       while (hasShifted) {
         hasShifted =
@@ -88,6 +102,22 @@ final class MovePlanner {
     } else {
       map.setRebalancing(true);
     }
+  }
+
+  /**
+   * Sorts the data shards by the replica counts of their nodes. In a fixed order, the first shards
+   * would move all their replicas to new nodes, whose JVMs are too cold to lead or form a majority.
+   */
+  private List<Integer> listShardsByDescendingLoad() {
+    return IntStream.range(0, map.getShardCount())
+        .boxed()
+        .sorted(
+            Comparator.comparingInt(
+                shard ->
+                    -map.getPlacements().get(shard).getNodesList().stream()
+                        .mapToInt(map::getReplicaCount)
+                        .sum()))
+        .toList();
   }
 
   /**
@@ -117,8 +147,8 @@ final class MovePlanner {
 
   /**
    * Moves the replica to the least loaded destination, if that has at most {@code maxReplicaCount}
-   * replicas and is not busy. A move's rack gain is the number of other voters in the old rack
-   * minus that in the new one. It is at least {@code minRackGain}, and negative only if it must be.
+   * replicas. A move's rack gain is the number of other voters in the old rack minus that in the
+   * new one. It is at least {@code minRackGain}, and negative only if it must be.
    */
   private void startMove(int shard, int leavingNode, int maxReplicaCount, int minRackGain) {
     ShardPlacement placement = map.getPlacements().get(shard);
@@ -135,15 +165,24 @@ final class MovePlanner {
               Comparator.comparing((Integer nodeId) -> getRackGain.applyAsInt(nodeId) < 0)
                   .thenComparingInt(map::getReplicaCount)
                   .thenComparingInt(map::getIncomingMoveCount))
-          .filter(
-              nodeId ->
-                  map.getReplicaCount(nodeId) <= maxReplicaCount
-                      && map.getIncomingMoveCount(nodeId) < MAX_INCOMING_MOVES_PER_NODE)
-          .ifPresent(
-              nodeId ->
-                  map.setPlacement(
-                      shard,
-                      placement.toBuilder().setJoiningNode(nodeId).setLeavingNode(leavingNode)));
+          .filter(nodeId -> map.getReplicaCount(nodeId) <= maxReplicaCount)
+          .ifPresent(nodeId -> startOrPostponeMove(shard, leavingNode, nodeId));
+    }
+  }
+
+  private void startOrPostponeMove(int shard, int leavingNode, int joiningNode) {
+    int moveLimit =
+        mustEvacuate(leavingNode)
+            ? MAX_INCOMING_MOVES_PER_NODE
+            : getRebalancingLimit.applyAsInt(joiningNode);
+    if (map.getIncomingMoveCount(joiningNode) >= moveLimit) {
+      hasPostponedMove = true;
+    } else {
+      map.setPlacement(
+          shard,
+          map.getPlacements().get(shard).toBuilder()
+              .setJoiningNode(joiningNode)
+              .setLeavingNode(leavingNode));
     }
   }
 

@@ -26,17 +26,36 @@ class MovePlannerTest {
 
   @Test
   void rebalanceSpreadsReplicasAndLeadersOverAddedNodes() {
-    MapEditor map = new MapEditor(createMap(3, 64));
-    for (int nodeId = 4; nodeId <= 6; nodeId++) {
-      MembershipChanges.applyChange(
-          map, MembershipChange.newBuilder().setAddNode(createNode(nodeId)).build());
-    }
-    map.setRebalancing(true);
-
-    ClusterMap result = completeAllMoves(map.build(), Set.of());
+    ClusterMap result = completeAllMoves(addNodes(3, 3).build(), Set.of());
 
     assertThat(result.getRebalancing()).isFalse();
     assertEvenAcrossRacks(result);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 1", "3, 4", "9, 1"})
+  void noShardMovesAllItsReplicasToAddedNodes(int oldNodeCount, int moveLimit) {
+    MapEditor map = addNodes(oldNodeCount, 3);
+
+    ClusterMap result = completeAllMoves(map.build(), Set.of(), moveLimit);
+
+    assertEvenAcrossRacks(result);
+    assertThat(result.getShardsList())
+        .allMatch(shard -> shard.getNodesList().stream().anyMatch(id -> id <= oldNodeCount));
+  }
+
+  @Test
+  void postponedMovesKeepTheRebalancingActive() {
+    ClusterMap initial = addNodes(3, 3).build();
+
+    assertThat(completeAllMoves(initial, Set.of(), 0)).isEqualTo(initial);
+  }
+
+  @Test
+  void replicasOfDeadNodeIgnoreTheRebalancingLimit() {
+    MapEditor result = new MapEditor(completeAllMoves(createMap(6, 64), Set.of(1), 0));
+
+    assertThat(result.getReplicaCount(1)).isZero();
   }
 
   @ParameterizedTest
@@ -87,7 +106,7 @@ class MovePlannerTest {
   void suspendedRebalanceKeepsAPreferredLeaderUntilItsNodeReturns() {
     MapEditor map = new MapEditor(createMap(3, 3));
     map.setRebalancing(true);
-    MovePlanner planner = new MovePlanner(map, nodeId -> nodeId != 3, _ -> false);
+    MovePlanner planner = new MovePlanner(map, nodeId -> nodeId != 3, _ -> false, _ -> 4);
     planner.planMoves();
     for (int shard = 0; shard < 3; shard++) {
       map.preferLeader(shard, 2);
@@ -168,9 +187,26 @@ class MovePlannerTest {
     return completeAllMoves(map.build(), Set.of());
   }
 
+  /** Returns a map of 64 shards that has begun to rebalance. */
+  private static MapEditor addNodes(int oldNodeCount, int addedNodeCount) {
+    MapEditor map = new MapEditor(createMap(oldNodeCount, 64));
+    for (int index = 1; index <= addedNodeCount; index++) {
+      MembershipChanges.applyChange(
+          map, MembershipChange.newBuilder().setAddNode(createNode(oldNodeCount + index)).build());
+    }
+    map.setRebalancing(true);
+    return map;
+  }
+
   private static ClusterMap completeAllMoves(ClusterMap initial, Set<Integer> deadNodes) {
+    return completeAllMoves(initial, deadNodes, MovePlanner.MAX_INCOMING_MOVES_PER_NODE);
+  }
+
+  private static ClusterMap completeAllMoves(
+      ClusterMap initial, Set<Integer> deadNodes, int moveLimit) {
     MapEditor map = new MapEditor(initial);
-    new MovePlanner(map, nodeId -> !deadNodes.contains(nodeId), deadNodes::contains).planMoves();
+    new MovePlanner(map, nodeId -> !deadNodes.contains(nodeId), deadNodes::contains, _ -> moveLimit)
+        .planMoves();
     for (int shard = 0; shard < map.getPlacements().size(); shard++) {
       ShardPlacement placement = map.getPlacements().get(shard);
       if (placement.getJoiningNode() != 0) {
@@ -178,7 +214,9 @@ class MovePlannerTest {
             shard, ShardPlacement.newBuilder().addAllNodes(MapEditor.getTargetNodes(placement)));
       }
     }
-    return map.build().equals(initial) ? initial : completeAllMoves(map.build(), deadNodes);
+    return map.build().equals(initial)
+        ? initial
+        : completeAllMoves(map.build(), deadNodes, moveLimit);
   }
 
   private static void assertTwoReplicasPerRackAtMost(ClusterMap clusterMap) {
