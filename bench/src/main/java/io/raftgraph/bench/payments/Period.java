@@ -26,7 +26,9 @@ public record Period(
     return Math.max(divideP99(write, normal.write), divideP99(check, normal.check));
   }
 
-  /** Returns the limits for background work that this period misses, compared with {@code normal}. */
+  /**
+   * Returns the limits for background work that this period misses, compared with {@code normal}.
+   */
   public List<String> listFailedRatioLimits(Period normal) {
     List<String> failedLimits = new ArrayList<>();
     if (computeP99Ratio(normal) > MAX_P99_RATIO) {

@@ -23,6 +23,7 @@ public final class RequestScheduler {
 
   private final EngineLoop loop;
   private final ClusterLoad load;
+  private final long bulkTargetDelayNs;
   private final LiveWindow liveWindow;
   private final LiveLane liveLane;
   private final BulkLane bulkLane;
@@ -44,10 +45,8 @@ public final class RequestScheduler {
     int window = settings.get(AdmissionSettings.MAX_ACTIVE_REQUESTS);
     liveWindow = new LiveWindow(settings.get(AdmissionSettings.TARGET_DELAY).toNanos(), window);
     liveLane = new LiveLane(liveWindow);
-    bulkLane =
-        new BulkLane(
-            AdmissionSettings.getBulkTargetDelayNs(settings),
-            Math.ceilDiv(window, BULK_WINDOW_DIVISOR));
+    bulkTargetDelayNs = AdmissionSettings.getBulkTargetDelayNs(settings);
+    bulkLane = new BulkLane(bulkTargetDelayNs, Math.ceilDiv(window, BULK_WINDOW_DIVISOR));
     String loopTag = Integer.toString(loop.getIndex());
     Gauge.builder("raftgraph.admission.window", liveWindow::getSize)
         .tags("loop", loopTag, "priority", "live")
@@ -130,8 +129,9 @@ public final class RequestScheduler {
     }
     nextUpdateNs = (nowNs / ClusterLoad.PERIOD_NS + 1) * ClusterLoad.PERIOD_NS;
     hasLiveRequestInPeriod = false;
-    liveWindow.endPeriod(loop.getSaturatedDelayNs());
-    bulkLane.updateWindow(nowNs, load.getDelayNs(nowNs), load.hasLiveTraffic(nowNs));
+    long delayNs = load.getDelayNs(nowNs);
+    liveWindow.endPeriod(loop.getSaturatedDelayNs(), (double) delayNs / bulkTargetDelayNs);
+    bulkLane.updateWindow(nowNs, delayNs, load.hasLiveTraffic(nowNs));
     if (liveLane.isOverloaded() || bulkLane.isRunningUnthrottled(nowNs)) {
       load.recordOverload(nowNs);
     }

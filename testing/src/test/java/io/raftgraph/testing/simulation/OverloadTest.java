@@ -44,8 +44,8 @@ class OverloadTest {
 
   private Scheduler scheduler;
   private SimulatedCluster cluster;
-  private int bulkWriteCount;
-  private boolean isImporting;
+  private int sequenceWriteCount;
+  private boolean isWriting;
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2})
@@ -82,21 +82,21 @@ class OverloadTest {
   @ValueSource(longs = {1, 2})
   void bulkWritesYieldToPaymentsAndStillProgress(long seed) {
     try (SimulatedCluster _ = startCluster(seed)) {
-      isImporting = true;
+      isWriting = true;
       runPayments(NORMAL_RATE);
       for (int writer = 0; writer < 64; writer++) {
-        sendBulkWrite();
+        sendWritesInSequence(RequestPriority.BULK);
       }
       Outcomes live = runPayments(NORMAL_RATE);
-      int yieldingCount = bulkWriteCount;
+      int yieldingCount = sequenceWriteCount;
       scheduler.runFor(SECOND_NS);
-      bulkWriteCount = 0;
+      sequenceWriteCount = 0;
       scheduler.runFor(SECOND_NS / 4);
-      isImporting = false;
+      isWriting = false;
 
       assertThat(live.timelyCheckCount).isGreaterThan(NORMAL_RATE * 98 / 100);
       assertThat(live.timelyWriteCount).isGreaterThan(NORMAL_RATE * 98 / 100);
-      assertThat(yieldingCount).isPositive().isLessThan(bulkWriteCount);
+      assertThat(yieldingCount).isPositive().isLessThan(sequenceWriteCount);
     }
   }
 
@@ -123,6 +123,26 @@ class OverloadTest {
         assertThat(outcomes.latenciesNs.getAverage())
             .isLessThan(1.2 * light.latenciesNs.getAverage() + 15 * MILLISECOND_NS);
       }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void backlogOfRetriesYieldsToNewRequestsAndStillProgresses(long seed) {
+    try (SimulatedCluster _ = startCluster(seed)) {
+      isWriting = true;
+      runPayments(NORMAL_RATE);
+      Outcomes before = runPayments(NORMAL_RATE);
+      for (int writer = 0; writer < 256; writer++) {
+        sendWritesInSequence(RequestPriority.DEFERRED);
+      }
+      runPayments(NORMAL_RATE);
+      sequenceWriteCount = 0;
+      Outcomes during = runPayments(NORMAL_RATE);
+      isWriting = false;
+
+      assertThat(during.latenciesNs.getAverage()).isLessThan(2.2 * before.latenciesNs.getAverage());
+      assertThat(sequenceWriteCount).isGreaterThan(NORMAL_RATE / 2);
     }
   }
 
@@ -182,15 +202,16 @@ class OverloadTest {
         });
   }
 
-  private void sendBulkWrite() {
+  /** Sends one write after another, while {@link #isWriting} is set. */
+  private void sendWritesInSequence(RequestPriority priority) {
     sendRequest(
         createWrite(),
-        RequestPriority.BULK,
+        priority,
         0,
         result -> {
-          bulkWriteCount += result instanceof ErrorDetail ? 0 : 1;
-          if (isImporting) {
-            sendBulkWrite();
+          sequenceWriteCount += result instanceof ErrorDetail ? 0 : 1;
+          if (isWriting) {
+            sendWritesInSequence(priority);
           }
         });
   }
