@@ -21,7 +21,7 @@ public final class AdmissionSettings {
       Setting.ofDuration(
           "admission.bulk_target_delay",
           "700us",
-          "The delay of the event loops above which retries of refused requests slow down, and also bulk requests and background work while there are live requests.");
+          "The delay of the event loops above which bulk requests and background work slow down, while there are live requests.");
 
   public static final List<Setting<?>> SETTINGS =
       List.of(MAX_ACTIVE_REQUESTS, TARGET_DELAY, BULK_TARGET_DELAY);

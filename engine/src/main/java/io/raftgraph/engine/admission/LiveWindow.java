@@ -10,13 +10,11 @@ final class LiveWindow {
   /** Keeps a share for the loop's own clients, whatever else saturates it. */
   static final int MIN_SIZE = 32;
 
-  /**
-   * Drains the retries of a loop without new requests, however long the delay of the cluster is.
-   */
-  private static final int MIN_RETRY_SIZE = 4;
-
   /** A shorter run of periods above the target is a burst, which needs the whole window. */
   static final int MIN_OVERLOAD_PERIOD_COUNT = 4;
+
+  /** The share of the target delay that retries may cause outside their turn. */
+  private static final double RETRY_DELAY_SHARE = 1.0 / 3;
 
   private final double targetDelayNs;
   private final int maxSize;
@@ -29,7 +27,7 @@ final class LiveWindow {
     this.targetDelayNs = Math.max(1, targetDelayNs);
     this.maxSize = maxSize;
     limit = new AdaptiveLimit(MIN_SIZE, maxSize);
-    retryLimit = new AdaptiveLimit(MIN_RETRY_SIZE, maxSize);
+    retryLimit = new AdaptiveLimit(MIN_SIZE / 2.0, maxSize);
   }
 
   int getSize() {
@@ -57,11 +55,10 @@ final class LiveWindow {
    * Adjusts the window to one period.
    *
    * @param saturatedDelayNs the delay of the loop, or 0 if it had time to spare
-   * @param bulkLoadRatio the delay of the cluster over the target delay of bulk requests
    */
-  void endPeriod(long saturatedDelayNs, double bulkLoadRatio) {
+  void endPeriod(long saturatedDelayNs) {
     double loadRatio = saturatedDelayNs / targetDelayNs;
-    retryLimit.update(bulkLoadRatio);
+    retryLimit.update(loadRatio / RETRY_DELAY_SHARE);
     retryLimit.setValue(Math.min(retryLimit.getValue(), 1.25 * peakActiveCount + MIN_SIZE));
     latePeriodCount = loadRatio > 1 ? latePeriodCount + 1 : 0;
     if (latePeriodCount >= (isReduced() ? 1 : MIN_OVERLOAD_PERIOD_COUNT)) {

@@ -23,7 +23,6 @@ public final class RequestScheduler {
 
   private final EngineLoop loop;
   private final ClusterLoad load;
-  private final long bulkTargetDelayNs;
   private final LiveWindow liveWindow;
   private final LiveLane liveLane;
   private final BulkLane bulkLane;
@@ -45,8 +44,10 @@ public final class RequestScheduler {
     int window = settings.get(AdmissionSettings.MAX_ACTIVE_REQUESTS);
     liveWindow = new LiveWindow(settings.get(AdmissionSettings.TARGET_DELAY).toNanos(), window);
     liveLane = new LiveLane(liveWindow);
-    bulkTargetDelayNs = AdmissionSettings.getBulkTargetDelayNs(settings);
-    bulkLane = new BulkLane(bulkTargetDelayNs, Math.ceilDiv(window, BULK_WINDOW_DIVISOR));
+    bulkLane =
+        new BulkLane(
+            AdmissionSettings.getBulkTargetDelayNs(settings),
+            Math.ceilDiv(window, BULK_WINDOW_DIVISOR));
     String loopTag = Integer.toString(loop.getIndex());
     Gauge.builder("raftgraph.admission.window", liveWindow::getSize)
         .tags("loop", loopTag, "priority", "live")
@@ -129,9 +130,8 @@ public final class RequestScheduler {
     }
     nextUpdateNs = (nowNs / ClusterLoad.PERIOD_NS + 1) * ClusterLoad.PERIOD_NS;
     hasLiveRequestInPeriod = false;
-    long delayNs = load.getDelayNs(nowNs);
-    liveWindow.endPeriod(loop.getSaturatedDelayNs(), (double) delayNs / bulkTargetDelayNs);
-    bulkLane.updateWindow(nowNs, delayNs, load.hasLiveTraffic(nowNs));
+    liveWindow.endPeriod(loop.getSaturatedDelayNs());
+    bulkLane.updateWindow(nowNs, load.getDelayNs(nowNs), load.hasLiveTraffic(nowNs));
     if (liveLane.isOverloaded() || bulkLane.isRunningUnthrottled(nowNs)) {
       load.recordOverload(nowNs);
     }

@@ -98,9 +98,9 @@ class LiveLaneTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 100", "2, 4"})
+  @CsvSource({"0, 100", "2, 16"})
   void retriesUseOnlySpareCapacity(int delayMs, int expectedCount) {
-    runPeriods(60, delayMs);
+    runPeriods(40, delayMs);
     for (int count = 0; count < MAX_WINDOW; count++) {
       submitRequest(DEFERRED, 1, false);
     }
@@ -130,7 +130,7 @@ class LiveLaneTest {
       submitReads(window.getSize());
       advanceTime(ClusterLoad.PERIOD_NS);
       finishRequests();
-      window.endPeriod(saturatedDelayMs * MILLISECOND_NS, saturatedDelayMs);
+      window.endPeriod(saturatedDelayMs * MILLISECOND_NS);
     }
   }
 

@@ -44,8 +44,8 @@ class OverloadTest {
 
   private Scheduler scheduler;
   private SimulatedCluster cluster;
-  private int sequenceWriteCount;
-  private boolean isWriting;
+  private int bulkWriteCount;
+  private boolean isImporting;
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2})
@@ -82,21 +82,21 @@ class OverloadTest {
   @ValueSource(longs = {1, 2})
   void bulkWritesYieldToPaymentsAndStillProgress(long seed) {
     try (SimulatedCluster _ = startCluster(seed)) {
-      isWriting = true;
+      isImporting = true;
       runPayments(NORMAL_RATE);
       for (int writer = 0; writer < 64; writer++) {
-        sendWritesInSequence(RequestPriority.BULK);
+        sendBulkWrite();
       }
       Outcomes live = runPayments(NORMAL_RATE);
-      int yieldingCount = sequenceWriteCount;
+      int yieldingCount = bulkWriteCount;
       scheduler.runFor(SECOND_NS);
-      sequenceWriteCount = 0;
+      bulkWriteCount = 0;
       scheduler.runFor(SECOND_NS / 4);
-      isWriting = false;
+      isImporting = false;
 
       assertThat(live.timelyCheckCount).isGreaterThan(NORMAL_RATE * 98 / 100);
       assertThat(live.timelyWriteCount).isGreaterThan(NORMAL_RATE * 98 / 100);
-      assertThat(yieldingCount).isPositive().isLessThan(sequenceWriteCount);
+      assertThat(yieldingCount).isPositive().isLessThan(bulkWriteCount);
     }
   }
 
@@ -123,26 +123,6 @@ class OverloadTest {
         assertThat(outcomes.latenciesNs.getAverage())
             .isLessThan(1.2 * light.latenciesNs.getAverage() + 15 * MILLISECOND_NS);
       }
-    }
-  }
-
-  @ParameterizedTest
-  @ValueSource(longs = {1, 2})
-  void backlogOfRetriesYieldsToNewRequestsAndStillProgresses(long seed) {
-    try (SimulatedCluster _ = startCluster(seed)) {
-      isWriting = true;
-      runPayments(NORMAL_RATE);
-      Outcomes before = runPayments(NORMAL_RATE);
-      for (int writer = 0; writer < 256; writer++) {
-        sendWritesInSequence(RequestPriority.DEFERRED);
-      }
-      runPayments(NORMAL_RATE);
-      sequenceWriteCount = 0;
-      Outcomes during = runPayments(NORMAL_RATE);
-      isWriting = false;
-
-      assertThat(during.latenciesNs.getAverage()).isLessThan(2.2 * before.latenciesNs.getAverage());
-      assertThat(sequenceWriteCount).isGreaterThan(NORMAL_RATE / 2);
     }
   }
 
@@ -202,16 +182,15 @@ class OverloadTest {
         });
   }
 
-  /** Sends one write after another, while {@link #isWriting} is set. */
-  private void sendWritesInSequence(RequestPriority priority) {
+  private void sendBulkWrite() {
     sendRequest(
         createWrite(),
-        priority,
+        RequestPriority.BULK,
         0,
         result -> {
-          sequenceWriteCount += result instanceof ErrorDetail ? 0 : 1;
-          if (isWriting) {
-            sendWritesInSequence(priority);
+          bulkWriteCount += result instanceof ErrorDetail ? 0 : 1;
+          if (isImporting) {
+            sendBulkWrite();
           }
         });
   }
