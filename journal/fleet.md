@@ -190,3 +190,14 @@ but also no competing process. Six nodes overloaded at 25,000/s still delayed so
   so most repaired in two waves. One generator's worst second came 4 s after the restart, about when they began to listen; it was not traced.
 - While a node starts, `LinkMonitor` can choose a relay to it and warn about the network, although its connections are only incomplete.
 - Not run: a rack outage above 30,000/s, the default number of loops on the final build, and repetitions.
+
+## Third series: the quorum round
+
+On `box` a check takes 5 ms and a write 10. On 30 machines they took [40 and 73 ms](time-breakdown.md#with-the-new-admission-coverage-and-claim-votes), twice and five times the model's medians.
+One machine cannot show why, because its nodes have five peers, no packet gap, and no network that competes for their cores. The questions:
+
+1. Which wait makes a quorum round take 29 ms: loops that are bound to a preempted core, the gap between frames, the wait for a frame's acknowledgement, or the probe interval?
+2. What do 50,000 `production` payments/s reach through a rack outage, beside the model on the same machines?
+
+Those waits depend on the number of peers, so the smallest cluster that answers this is the profile itself, but a tenth of the data suffices: 24 replica nodes of 4 cores, three index nodes of 8, and six generators of 8.
+A temporary build switches the variants every few seconds within one run.
