@@ -201,3 +201,40 @@ One machine cannot show why, because its nodes have five peers, no packet gap, a
 
 Those waits depend on the number of peers, so the smallest cluster that answers this is the profile itself, but a tenth of the data suffices: 24 replica nodes of 4 cores, three index nodes of 8, and six generators of 8.
 A temporary build switches the variants every few seconds within one run.
+
+The build was `52da3a6d` with the switches, with 60M edges, `--schema index-newest`, TLS and 300 consumers. Cells are the median second's p50 / p99 in ms, for each window of 6 or 7 s in order.
+Other guests took 7 to 11% of the replica nodes' cores, and 3 to 25% of the index nodes'. No request failed, and there was no violation.
+
+| 25,000/s | Check | Write |
+|---|---|---|
+| Unchanged | 21/46, 29/66, 23/54 | 35/77, 35/91, 37/99 |
+| Loops not bound to a core | 21/44, 31/72, 26/62 | 36/70, 37/104, 38/82 |
+| No wait for acknowledgements | 21/58, 27/57, 19/45 | 31/63, 33/122, 37/98 |
+| The same, with half the gaps, and none to index nodes | 26/76, 21/49, 18/44 | 26/56, 30/108, 28/55 |
+| No polls between cycles | 30/72, 22/49, 22/51 | 34/73, 40/102, 40/82 |
+| The same, with cycles of 1.5 ms | 29/67, 27/59, 32/73 | 50/105, 55/128, 58/140 |
+| WAL syncs 3 ms apart | 32/66, 23/58, 27/58 | 36/93, 41/139, 41/105 |
+
+| 50,000/s | Check | Write |
+|---|---|---|
+| Unchanged | 23/47, 21/48, 25/58, 25/49 | 38/69, 40/95, 40/79, 42/86 |
+| **No wait for acknowledgements** | 21/48, 20/48, 22/45, 25/50 | 35/58, 37/79, 37/71, 40/94 |
+| The same, with half the gaps | 23/48, 22/50, 24/50, 24/48 | 37/83, 35/95, 39/90, 36/119 |
+| The same, with no gaps | 20/45, 22/49, 23/47, 26/53 | 36/85, 36/94, 35/82, 40/92 |
+| Another run: unchanged, with 2 loops on replica nodes and 5 on index nodes | 36/73, 43/103, 35/80, 35/69 | 48/112, 51/112, 48/126, 57/106 |
+| The model between those runs, with gaps of 2 ms and two commits; two windows, median generator | 10/27, 10/22 | 14/38, 14/32 |
+
+A last run of 240 s at 50,000/s had a rack down in windows 5 to 8, and returning in 9 and 10. Over all variants, its generators had 67 to 89% timely checks.
+
+| Check p50 / p99 | All racks up | A rack down | Returning |
+|---|---|---|---|
+| Unchanged | 28/63, 30/63, 26/48, 26/51 | 42/88, 30/61, 31/57, 38/73 | 41/106, 31/74 |
+| No wait for acknowledgements | 24/45, 26/46, 25/48, 27/52 | 36/91, 41/105, 32/78, 28/57 | 46/107, 31/87 |
+| The same, and a thread that wakes on each loop's core every 500 µs | 31/62, 33/62, 33/130, 28/58 | 50/116, 45/125, 30/66, 32/81 | 88/901, 32/71 |
+| The same, and loops at a nice value of -5 instead | 26/52, 24/45, 26/52, 30/66 | 38/88, 38/77, 29/62, 32/69 | 47/98, 26/55 |
+
+- **Binding was a wrong guess.** Unbound loops waited as long for a core, about as long as they ran. Fewer loops halved that wait, and made requests slower.
+- **The acknowledgements no longer pay for their code, and are deleted.** They were built when a check had three hops. Without them, a write's median was lower in 16 of 17 pairs of windows,
+  by 4 ms on average, and a check's in 10, by 1 ms. With a rack down the difference is within the noise. Nodes send a fifth more packets.
+- Shorter gaps help writes only at 25,000/s, and cost a quarter more packets, so the gaps stay.
+- No single wait explains the distance from the model. A typical check spends 16 of its 23 ms in the quorum round. A write spends 14 ms on its claim, 7 on its commit and 13 on its in half, and the model has only two of those stages.

@@ -50,7 +50,6 @@ final class PeerLink {
             owner::addOutput,
             owner.getPacer()::getPacketGapNs,
             sockets.getSendBufferBytes(),
-            hello.senderNode() < hello.receiverNode(),
             System.nanoTime());
   }
 
@@ -63,13 +62,6 @@ final class PeerLink {
       writeFrame(batch, length);
     } else if (!sender.addBatch(batch, length)) {
       sockets.getDroppedFrames().increment();
-    }
-  }
-
-  private void onLiveFrame(byte[] frame, int length) {
-    int batchLength = sender.readTrailer(frame, length, System.nanoTime());
-    if (batchLength > 0) {
-      receiver.onFrame(frame, batchLength);
     }
   }
 
@@ -149,8 +141,7 @@ final class PeerLink {
       channel.close();
       return;
     }
-    FrameCodec.finishHandshake(
-        channel, hello.purpose() == PeerHello.Purpose.BULK ? receiver : this::onLiveFrame);
+    FrameCodec.finishHandshake(channel, receiver);
     if (isPreferred) {
       channels.addFirst(channel);
     } else {

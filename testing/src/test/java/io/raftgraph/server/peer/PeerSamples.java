@@ -45,7 +45,6 @@ public final class PeerSamples {
             _ -> {},
             () -> 0,
             1024,
-            true,
             0);
     assertThat(sender.addBatch(new byte[] {7, 8, 9}, 3)).isTrue();
     assertThat(sender.tryWrite(0, false)).isTrue();
