@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.raftgraph</groupId>
   <artifactId>raftgraph-parent</artifactId>
-  <version>0.3.0</version>
+  <version>0.4.0</version>
   <packaging>pom</packaging>
   <description>A sharded graph database whose Raft logs are its change streams.</description>
   <licenses>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.raftgraph</groupId>
     <artifactId>raftgraph-parent</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>raftgraph-bolt</artifactId>
   <description>The server side of Bolt 5.0 to 5.4, the protocol of Neo4j's drivers.</description>

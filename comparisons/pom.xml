@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.raftgraph</groupId>
     <artifactId>raftgraph-parent</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>raftgraph-comparisons</artifactId>
   <description>Side-by-side benchmarks against PostgreSQL, Neo4j, SOFAJRaft and etcd.</description>

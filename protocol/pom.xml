@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.raftgraph</groupId>
     <artifactId>raftgraph-parent</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>raftgraph-protocol</artifactId>
   <description>Protobuf schema, resume tokens, shard routing and error codes.</description>
