@@ -31,7 +31,7 @@ public final class IndexSettings {
       Setting.ofSize(
               "index.page.size",
               "1MiB",
-              "The rows or log entries that a node reads at once for such an index, up to 4MiB.")
+              "The rows or changes that a node sends at once for such an index, up to 4MiB.")
           .requirePositive();
   public static final Setting<Duration> CHECKPOINT_INTERVAL =
       Setting.ofDuration(

@@ -136,6 +136,27 @@ class IndexBuildTest {
   }
 
   @Test
+  void distantIndexFetchesFullPagesOfTheChangesThatItStores() {
+    Duration roundTrip = Duration.ofMillis(100);
+    try (IndexedCluster indexed = new IndexedCluster(Map.of("index.page.size", "4KiB"))) {
+      for (int count = 0; count < 400; count++) {
+        // The index does not store the padding.
+        indexed.cluster.write(
+            List.of(
+                Mutations.putVertex(
+                    VERTEX, Map.of("count", count, "padding", count + "x".repeat(400)))));
+      }
+      indexed.cluster.setNetworkDelay(IndexedCluster.INDEX_NODE, roundTrip.dividedBy(2));
+      long startNs = indexed.cluster.cluster.scheduler.getNowNs();
+
+      indexed.applySchema(IndexedCluster.SCHEMA);
+
+      long elapsedNs = indexed.cluster.cluster.scheduler.getNowNs() - startNs;
+      assertThat(elapsedNs / roundTrip.toNanos()).isLessThan(45);
+    }
+  }
+
+  @Test
   void returningIndexIsReadyOnlyOnceItHasNoBacklog() {
     try (IndexedCluster indexed =
         new IndexedCluster(Map.of("index.page.size", "1KiB", "index.build.rate", "400KiB"))) {

@@ -24,6 +24,9 @@ final class PageReader {
   /** What a row that the layout omits counts against the page size. */
   private static final int SKIPPED_ROW_BYTES = 32;
 
+  /** Bounds the log that is read for a page, in page sizes, if the layout omits most of it. */
+  private static final int MAX_READ_FACTOR = 4;
+
   /** {@code readBytes} is its cost. */
   record Page(WireWriter content, long readBytes) {}
 
@@ -45,20 +48,32 @@ final class PageReader {
       throw new RaftGraphException(
           LogRequest.NEEDS_SNAPSHOT, "the log lacks the entry after " + previousIndex);
     }
-    WireWriter content = new WireWriter().writeBoolean(entries.getLast().index() < lastIndex);
+    WireWriter run = new WireWriter();
     EntryRun.writeHeader(
-        previousIndex, previous.isEmpty() ? start.term() : previous.getFirst().term(), content);
+        previousIndex, previous.isEmpty() ? start.term() : previous.getFirst().term(), run);
     ProjectedChanges changes = new ProjectedChanges();
     long readBytes = 0;
-    for (LogEntry entry : entries) {
-      EntryRun.writeEntry(
-          layout,
-          new Entry(entry.index(), entry.term(), entry.type(), entry.payload()),
-          changes,
-          content);
-      readBytes += entry.payload().length;
+    long nextIndex = previousIndex + 1;
+    // Each page costs the index a round trip, so it is filled by the size of what the layout keeps.
+    while (!entries.isEmpty()) {
+      for (LogEntry entry : entries) {
+        EntryRun.writeEntry(
+            layout,
+            new Entry(entry.index(), entry.term(), entry.type(), entry.payload()),
+            changes,
+            run);
+        readBytes += entry.payload().length;
+      }
+      nextIndex = entries.getLast().index() + 1;
+      boolean isFull =
+          run.size() >= pageBytes * 3 / 4 || readBytes >= (long) MAX_READ_FACTOR * pageBytes;
+      entries =
+          isFull || nextIndex > lastIndex
+              ? List.of()
+              : log.readEntries(nextIndex, lastIndex, pageBytes);
     }
-    return new Page(content, readBytes);
+    WireWriter content = new WireWriter(1 + run.size()).writeBoolean(nextIndex <= lastIndex);
+    return new Page(content.writeRaw(run.array(), 0, run.size()), readBytes);
   }
 
   /** Returns the {@link SnapshotPage} after {@code rowPosition}. */
