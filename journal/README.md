@@ -108,6 +108,7 @@ Every figure below is from its entry, which has the machine, the load and the no
 |---|---|---|---|
 | [traversal-index](traversal-index.md) | How does one node's copy of all shards answer leader reads? | Overlapping quorum rounds, in which two followers cover the vertices that no pending entry changes | Simulated p99 from 65.4 to 6.0 ms during a pause of 80 ms; on a 16 ms network, 820 repeated executions fell to 4 |
 | [index-store](index-store.md) | How is the index stored? | Copy-on-write parts with packed keys | 10.77 GB for 336M halves; the targets for reads and changes are missed |
+| [index-restart](index-restart.md) | How does an index node return quickly? | Checkpoints of raw leaves, replaced long before retention reaches them | The load takes 44% of the CPU; 45 to 50 s are expected at full size, against a goal of 30 |
 | [index-queries](index-queries.md) | How does each kind of read run on the index? | Synchronous plans on dense ids; a run that cannot finish starts again on the shards | Three hops from 325 to 124 µs of server CPU, in one noisy run; a get gains nothing |
 | [compact-checks](compact-checks.md) | How does a check take fewer packets and bytes? | One `MultiRead` to an index node, with a compact response | From 6,379 to 2,957 bytes; no gain in CPU |
 | [check-cpu](check-cpu.md) | How does a check take less CPU on an index node? | Responses written in compact form, and batches of rows | From 135 to 101 µs in one run; the goal of 50 is missed |
