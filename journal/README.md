@@ -186,6 +186,7 @@ Every figure below is from its entry, which has the machine, the load and the no
 | Entry | Question | Choice | Gain |
 |---|---|---|---|
 | [simulator](simulator.md) | How is a history with unknown outcomes checked? | Against the log's order, without a search | About 0.27 s per seed; it found all nine planted bugs |
+| [simulated-founding-and-credentials](simulated-founding-and-credentials.md) | How do `admin init` and revocations get into the simulator? | The founding decision without engines, and the real credential store on simulated ones | 17 of 17 planted faults found, and two bugs, of which one is open |
 | [simulator-blind-spots](simulator-blind-spots.md) | Why did 1,000 seeds miss over 100 bugs? | Check expiry and lost history strictly, and add groups and membership | Six bugs found |
 | [independent-check](independent-check.md) | Do the promises hold when tested from outside? | Separate recorders and checkers | 24 findings fixed |
 | [release-audit](release-audit.md) | Does the release work for an unprivileged user? | Scripts written from the documentation | Six defects fixed |

@@ -27,6 +27,7 @@ import io.raftgraph.server.metrics.ProcessMetrics;
 import io.raftgraph.server.metrics.ReplicaMetrics;
 import io.raftgraph.server.metrics.ShardMetrics;
 import io.raftgraph.server.peer.PeerSockets;
+import io.raftgraph.server.security.AccessTokens;
 import io.raftgraph.server.security.Authenticator;
 import io.raftgraph.server.security.CredentialLease;
 import io.raftgraph.server.security.CredentialStore;
@@ -124,7 +125,8 @@ public final class NodeServer {
                 .toList(),
             new Authenticator(
                 settings.get(ServerSettings.ROOT_TOKEN_HASH),
-                new CredentialLease(settings.get(ServerSettings.CREDENTIAL_TIMEOUT)),
+                new CredentialLease(
+                    settings.get(ServerSettings.CREDENTIAL_TIMEOUT), platform::getMonotonicTimeNs),
                 settings.get(ServerSettings.ALLOW_UNCONFIRMED_RECOVERY)),
             auditLog,
             new ReceiveBudget(
@@ -160,7 +162,8 @@ public final class NodeServer {
     boltServer.start(registry);
     Engine engine = starter.awaitEngine(sockets, api.loops().get(0).getIoLoop());
     engine.getNode().setBoltAddress(config.getBoltAddress());
-    CredentialStore.install(engine, api.authenticator());
+    CredentialStore.install(
+        engine, api.authenticator(), starter.isFounder(), AccessTokens::generateToken);
     // Peers refuse a replacement on a new host until replace-node has described it.
     starter.pollSeeds(
         sockets, api.loops().get(0).getIoLoop(), api.authenticator()::needsSeedAdminDigests);

@@ -2,7 +2,6 @@ package io.raftgraph.server.peer;
 
 import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.protocol.v1.NodeInfo;
-import java.security.SecureRandom;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -14,10 +13,15 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class DiscoveryHistory {
   private static final long UNKNOWN_PROCESS_ID = 0;
 
-  private final long processId = new SecureRandom().nextLong();
+  private final long processId;
   private final Map<Integer, Long> firstProcessIdsByNode = new ConcurrentHashMap<>();
   private final Map<Integer, Long> confirmedClusterIdsByNode = new ConcurrentHashMap<>();
   private volatile boolean isComplete;
+
+  /** {@code processId} must differ between all processes of a node. */
+  public DiscoveryHistory(long processId) {
+    this.processId = processId;
+  }
 
   /** Records that no earlier process of this node has been in its cluster. */
   public void markComplete() {
@@ -34,23 +38,28 @@ public final class DiscoveryHistory {
                 Long.valueOf(map.getClusterId()).equals(confirmedClusterIdsByNode.get(nodeId)));
   }
 
-  long getProcessId() {
+  public long getProcessId() {
     return processId;
   }
 
-  /** Returns whether no other process of {@code nodeId} can have fetched the map from this node. */
-  boolean recordRequest(int nodeId, long requesterProcessId) {
-    return isComplete
+  /**
+   * Returns whether {@code map} is the first and names {@code nodeId}, and no other process of that
+   * node can have fetched it from this node.
+   */
+  public boolean recordRequest(ClusterMap map, int nodeId, long requesterProcessId) {
+    return map.getVersion() == 1
+        && map.getNodesList().stream().anyMatch(node -> node.getId() == nodeId)
+        && isComplete
         && firstProcessIdsByNode.computeIfAbsent(nodeId, _ -> requesterProcessId)
             == requesterProcessId;
   }
 
   /** A connected node has the map, so its next empty process need not wait for the other nodes. */
-  void recordConnection(int nodeId) {
+  public void recordConnection(int nodeId) {
     firstProcessIdsByNode.put(nodeId, UNKNOWN_PROCESS_ID);
   }
 
-  void recordConfirmation(int seedNodeId, long clusterId) {
+  public void recordConfirmation(int seedNodeId, long clusterId) {
     confirmedClusterIdsByNode.put(seedNodeId, clusterId);
   }
 }

@@ -22,6 +22,7 @@ import io.raftgraph.server.loop.Sockets;
 import io.raftgraph.server.security.Authenticator;
 import io.raftgraph.server.security.CredentialLease;
 import io.raftgraph.server.security.TlsContexts;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,7 +47,8 @@ public final class PeerSockets {
   private final ServerConfig config;
   private final Authenticator authenticator;
 
-  private final DiscoveryHistory discoveryHistory = new DiscoveryHistory();
+  private final DiscoveryHistory discoveryHistory =
+      new DiscoveryHistory(new SecureRandom().nextLong());
   private final LongAdder sentFrames = new LongAdder();
   private final LongAdder droppedFrames = new LongAdder();
   private final @Nullable TlsContexts tls;
@@ -58,7 +60,8 @@ public final class PeerSockets {
     this(
         config,
         tls,
-        new Authenticator(Optional.empty(), new CredentialLease(Duration.ZERO), false));
+        new Authenticator(
+            Optional.empty(), new CredentialLease(Duration.ZERO, System::nanoTime), false));
   }
 
   public PeerSockets(ServerConfig config, @Nullable TlsContexts tls, Authenticator authenticator) {
@@ -117,9 +120,7 @@ public final class PeerSockets {
   /** Returns a seed's reply to {@link #fetchClusterMap}. */
   byte[] encodeDiscoveryReply(ClusterMap map, PeerHello request) {
     boolean isFirstProcess =
-        map.getVersion() == 1
-            && map.getNodesList().stream().anyMatch(node -> node.getId() == request.senderNode())
-            && discoveryHistory.recordRequest(request.senderNode(), request.clusterId());
+        discoveryHistory.recordRequest(map, request.senderNode(), request.clusterId());
     WireWriter reply =
         new WireWriter()
             .writeMessage(map)

@@ -21,7 +21,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 /**
  * Renews a node's {@link CredentialLease} when a majority of all nodes, or the metadata group, has
  * the same credentials. A revocation is acknowledged only once both have it, so a node that has
- * missed it gets no further renewal. Runs on the control loop.
+ * missed it gets no further renewal. A node with a {@link CacheLossMarker} counts in no majority,
+ * not even its own: it may have refilled its cache from a node that missed a revocation. Runs on
+ * the control loop.
  */
 final class CredentialConfirmation {
   private static final long CHECK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -31,22 +33,30 @@ final class CredentialConfirmation {
   private final EngineLoop loop;
   private final MetadataStore metadata;
   private final Authenticator authenticator;
+  private final CacheLossMarker lossMarker;
 
   /** 0 until the cache is loaded. */
   private long digest;
 
   private long majorityDigest;
-  private long lastPollNs = System.nanoTime();
+  private long lastPollNs;
   private boolean isReadingMetadata;
   private volatile List<Credential> majorityCredentials = List.of();
 
-  CredentialConfirmation(EngineLoop loop, MetadataStore metadata, Authenticator authenticator) {
+  CredentialConfirmation(
+      EngineLoop loop,
+      MetadataStore metadata,
+      Authenticator authenticator,
+      CacheLossMarker lossMarker) {
+    this.lossMarker = lossMarker;
     this.loop = loop;
     this.metadata = metadata;
     this.authenticator = authenticator;
+    lastPollNs = authenticator.getLease().getNowNs();
     loop.getCalls()
         .register(
-            MessageType.GET_CREDENTIAL_DIGEST, (caller, _) -> caller.reply().writeLong(digest));
+            MessageType.GET_CREDENTIAL_DIGEST,
+            (caller, _) -> caller.reply().writeLong(lossMarker.isSet() ? 0 : digest));
     if (authenticator.isEnabled()) {
       loop.scheduleRepeating(CHECK_INTERVAL_NS, this::confirmCredentials);
     }
@@ -91,7 +101,7 @@ final class CredentialConfirmation {
   }
 
   private void confirmCredentials() {
-    long nowNs = System.nanoTime();
+    long nowNs = authenticator.getLease().getNowNs();
     if (digest == 0) {
       return;
     }
@@ -121,7 +131,7 @@ final class CredentialConfirmation {
                   reply -> {
                     if (reply.readLong() == polledDigest
                         && matchCount.incrementAndGet() > nodes.size() / 2) {
-                      authenticator.getLease().renewLease(startNs);
+                      renewLease(startNs);
                       majorityDigest = polledDigest;
                       majorityCredentials = credentials;
                     }
@@ -140,10 +150,15 @@ final class CredentialConfirmation {
         values -> {
           isReadingMetadata = false;
           if (computeDigest(values) == digest) {
-            authenticator.getLease().renewLease(startNs);
+            renewLease(startNs);
           }
         },
         _ -> isReadingMetadata = false);
+  }
+
+  private void renewLease(long startNs) {
+    authenticator.getLease().renewLease(startNs);
+    lossMarker.clear();
   }
 
   private static long computeDigest(SortedMap<String, SystemValue> values) {

@@ -1,27 +1,34 @@
 package io.raftgraph.server.security;
 
 import java.time.Duration;
+import java.util.function.LongSupplier;
 
 /** The period in which a node may rely on its cached credentials. Thread-safe. */
 public final class CredentialLease {
   private final long timeoutNs;
-  private volatile long expiryNs = System.nanoTime();
+  private final LongSupplier clockNs;
+  private volatile long expiryNs;
 
-  public CredentialLease(Duration timeout) {
+  /** Creates an expired lease. {@code clockNs} is monotonic. */
+  public CredentialLease(Duration timeout, LongSupplier clockNs) {
+    this.clockNs = clockNs;
     timeoutNs = timeout.toNanos();
+    expiryNs = getNowNs();
+  }
+
+  long getNowNs() {
+    return clockNs.getAsLong();
   }
 
   boolean isValid() {
-    return System.nanoTime() - expiryNs < 0;
+    return getNowNs() - expiryNs < 0;
   }
 
   boolean needsRenewal() {
-    return expiryNs - System.nanoTime() < timeoutNs / 2;
+    return expiryNs - getNowNs() < timeoutNs / 2;
   }
 
-  /**
-   * {@code confirmedAtNs} is a {@link System#nanoTime} before the cache was found to be current.
-   */
+  /** {@code confirmedAtNs} is a {@link #getNowNs} before the cache was found to be current. */
   synchronized void renewLease(long confirmedAtNs) {
     if (confirmedAtNs + timeoutNs - expiryNs > 0) {
       expiryNs = confirmedAtNs + timeoutNs;

@@ -6,6 +6,7 @@ import io.raftgraph.engine.Engine;
 import io.raftgraph.engine.metadata.MetadataStore;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Node;
+import io.raftgraph.engine.runtime.Platform;
 import io.raftgraph.engine.runtime.RequestContext;
 import io.raftgraph.engine.wire.SystemKeys;
 import io.raftgraph.graph.state.SystemValue;
@@ -19,10 +20,12 @@ import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ListCredentialsRequest;
 import io.raftgraph.protocol.v1.ListCredentialsResponse;
 import io.raftgraph.protocol.v1.RevokeCredentialRequest;
+import io.raftgraph.storage.wal.WalRecovery.DiskState;
 import java.io.UncheckedIOException;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,29 +49,50 @@ public final class CredentialStore {
   private final CredentialConfirmation confirmation;
   private final MetadataStore metadata;
   private final Authenticator authenticator;
+  private final Supplier<String> tokenGenerator;
 
   private CredentialStore(
       EngineLoop loop,
       MetadataStore metadata,
       Authenticator authenticator,
-      CredentialConfirmation confirmation) {
+      CredentialConfirmation confirmation,
+      Supplier<String> tokenGenerator) {
     this.loop = loop;
     this.confirmation = confirmation;
     this.metadata = metadata;
     this.authenticator = authenticator;
+    this.tokenGenerator = tokenGenerator;
   }
 
   /**
    * Registers the endpoints, and keeps {@code authenticator} current. Called before the loops run.
+   *
+   * @param isFounder whether this process has created the cluster, so that its empty cache has lost
+   *     nothing
    */
-  public static void install(Engine engine, Authenticator authenticator) {
+  public static void install(
+      Engine engine,
+      Authenticator authenticator,
+      boolean isFounder,
+      Supplier<String> tokenGenerator) {
     Node node = engine.getNode();
+    MetadataStore controlCache = engine.getMetadataStore(node.getControlLoop());
+    DiskState diskState = engine.getStorage().getDiskState();
+    // A reboot is no loss: admin confirm-disk needs a lease while the metadata group waits for it.
+    boolean hasLostData =
+        !controlCache.isLoaded()
+            || (diskState != DiskState.CURRENT && diskState != DiskState.UNCONFIRMED);
+    CacheLossMarker lossMarker =
+        new CacheLossMarker(
+            node.getPlatform().getFileSystem(),
+            task -> node.getPlatform().runInBackground(Platform.Pool.IO, task),
+            authenticator.isEnabled() && hasLostData && !isFounder);
     CredentialConfirmation confirmation =
-        new CredentialConfirmation(
-            node.getControlLoop(), engine.getMetadataStore(node.getControlLoop()), authenticator);
+        new CredentialConfirmation(node.getControlLoop(), controlCache, authenticator, lossMarker);
     for (EngineLoop loop : node.getLoops()) {
       CredentialStore store =
-          new CredentialStore(loop, engine.getMetadataStore(loop), authenticator, confirmation);
+          new CredentialStore(
+              loop, engine.getMetadataStore(loop), authenticator, confirmation, tokenGenerator);
       loop.getEndpoints().register(CreateCredentialRequest.class, store::createCredential);
       loop.getEndpoints().register(RevokeCredentialRequest.class, store::revokeCredential);
       loop.getEndpoints()
@@ -120,7 +144,7 @@ public final class CredentialStore {
           ErrorCode.LIMIT_EXCEEDED,
           "there are " + MAX_CREDENTIAL_COUNT + " credentials; reuse the name of a revoked one");
     }
-    String token = AccessTokens.generateToken();
+    String token = tokenGenerator.get();
     Credential credential =
         Credential.newBuilder()
             .setName(name)

@@ -14,6 +14,8 @@ import io.raftgraph.protocol.v1.ApplySchemaRequest;
 import io.raftgraph.protocol.v1.ApplySchemaResponse;
 import io.raftgraph.protocol.v1.ConfirmDiskRequest;
 import io.raftgraph.protocol.v1.ConfirmDiskResponse;
+import io.raftgraph.protocol.v1.CreateCredentialRequest;
+import io.raftgraph.protocol.v1.CreateCredentialResponse;
 import io.raftgraph.protocol.v1.EdgeTtl;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
@@ -226,6 +228,7 @@ final class ClientConnection extends ScheduledRequest implements RequestContext 
         switch (request) {
           case WriteRequest _ -> WriteResponse.parser();
           case ApplySchemaRequest _ -> ApplySchemaResponse.parser();
+          case CreateCredentialRequest _ -> CreateCredentialResponse.parser();
           case GetRequest _ -> GetResponse.parser();
           case TraverseRequest _ -> TraverseResponse.parser();
           case FindPathsRequest _ -> FindPathsResponse.parser();

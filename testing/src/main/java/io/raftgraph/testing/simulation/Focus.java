@@ -5,8 +5,8 @@ import java.util.List;
 /** Selects the runs of each seed. */
 enum Focus {
   /**
-   * An ordinary run, and for every tenth seed a recovery, an idle, a minority, a barrier, a schema,
-   * an upgrade, a window, a lookup, an archive and an index run.
+   * An ordinary and a founding run, and for every tenth seed a recovery, an idle, a minority, a
+   * barrier, a schema, an upgrade, a window, a lookup, a credential, an archive and an index run.
    */
   MIXED,
   /** A run in which an operator gives up nodes with {@code force-leader}. */
@@ -31,6 +31,12 @@ enum Focus {
   WINDOWS,
   /** A run in which scans use property indexes, while the vertices and the declarations change. */
   LOOKUPS,
+  /**
+   * A run in which {@code admin init} is repeated and interrupted, while nodes lose their disks.
+   */
+  FOUNDING,
+  /** A run in which credentials are created and revoked during long partitions. */
+  CREDENTIALS,
 
   /**
    * An ordinary run with a continuous backup and a standby, and then a run of the restored cluster.
@@ -52,6 +58,7 @@ enum Focus {
     switch (this) {
       case MIXED -> {
         Simulation.runSeed(seed, coverage, hasIndex, List.of(), Simulation.EVOLVING_PROBABILITY);
+        FoundingSimulation.runSeed(seed, coverage);
         if (seed % SEEDS_PER_EXTRA_RUN == 0) {
           RecoverySimulation.runSeed(seed, coverage, hasIndex);
           Simulation.runIdleSeed(seed, coverage, hasIndex);
@@ -61,6 +68,7 @@ enum Focus {
           UpgradeSimulation.runSeed(seed, coverage);
           WindowSimulation.runSeed(seed, coverage);
           LookupSimulation.runSeed(seed, coverage);
+          CredentialSimulation.runSeed(seed, coverage);
           ArchiveSimulation.runSeed(seed, coverage);
           INDEX.runSeed(seed / SEEDS_PER_EXTRA_RUN, coverage);
         }
@@ -73,6 +81,8 @@ enum Focus {
       case SCHEMAS -> SchemaSimulation.runSeed(seed, coverage);
       case ARCHIVE -> ArchiveSimulation.runSeed(seed, coverage);
       case WINDOWS -> WindowSimulation.runSeed(seed, coverage);
+      case FOUNDING -> FoundingSimulation.runSeed(seed, coverage);
+      case CREDENTIALS -> CredentialSimulation.runSeed(seed, coverage);
       case LOOKUPS -> LookupSimulation.runSeed(seed, coverage);
       case UPGRADES -> UpgradeSimulation.runSeed(seed, coverage);
       case IDLE -> Simulation.runIdleSeed(seed, coverage, hasIndex);

@@ -121,6 +121,24 @@ record Profile(
         settings);
   }
 
+  /**
+   * Returns a profile with one shard, and often more nodes outside the metadata group than in it.
+   */
+  static Profile drawForCredentials(Scheduler scheduler) {
+    Profile drawn = draw(scheduler);
+    return new Profile(
+        scheduler.getRandom().nextInt(3, 8),
+        1,
+        3,
+        drawn.vertexCount,
+        drawn.clientCount,
+        drawn.networkDelayNs,
+        drawn.diskDelayNs,
+        drawn.faultIntervalNs,
+        drawn.faults,
+        drawn.settings);
+  }
+
   boolean hasIndex() {
     return settings.containsKey("node.traversal_index");
   }

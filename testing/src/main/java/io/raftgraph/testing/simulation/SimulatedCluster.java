@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -71,17 +72,14 @@ final class SimulatedCluster implements AutoCloseable {
         throw new AssertionError(machine + " refused to run: " + error, error);
       };
 
+  /** Runs once the engine of a process exists, before its first cycle. */
+  Consumer<SimulatedProcess> engineListener = _ -> {};
+
   private final List<Machine> machines = new ArrayList<>();
   private final boolean logsEvents = LOG.isInfoEnabled();
 
   SimulatedCluster(Scheduler scheduler, Profile profile, Coverage coverage) {
-    this(
-        scheduler,
-        profile,
-        coverage,
-        (_, nodes) ->
-            Placement.createMap(
-                nodes, profile.shardCount(), profile.replicaCount(), scheduler.getRandom()));
+    this(scheduler, profile, coverage, SimulatedCluster::createDefaultMap);
   }
 
   /** {@code createMap} runs before the nodes start, and may prepare their disks. */
@@ -107,6 +105,11 @@ final class SimulatedCluster implements AutoCloseable {
     }
     superviseMachines();
     new SuspensionChecker(this).start();
+  }
+
+  ClusterMap createDefaultMap(List<NodeInfo> nodes) {
+    return Placement.createMap(
+        nodes, profile.shardCount(), profile.replicaCount(), scheduler.getRandom());
   }
 
   /** Returns the profile's settings, with {@code overrides}. */

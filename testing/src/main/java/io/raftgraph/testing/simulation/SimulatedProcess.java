@@ -99,6 +99,7 @@ final class SimulatedProcess implements Platform {
     runOnNode(
         () -> {
           engine = factory.get();
+          cluster.engineListener.accept(this);
           cluster.confirmations.recordStart(machine, getEngine().getStorage().getDiskState());
           for (EngineLoop loop : getLoops()) {
             getEngine().getReplicas(loop).addListener(cluster.observer);

@@ -28,7 +28,6 @@ class SimulationTest {
           MessageType.LIST_READS,
           MessageType.CANCEL_READS,
           MessageType.GET_LOAD,
-          MessageType.GET_CREDENTIAL_DIGEST,
           MessageType.SEARCH_EDGES);
 
   private static final int SEED_COUNT = 1000;
@@ -49,10 +48,14 @@ class SimulationTest {
     }
     assertThat(coverage)
         .containsKeys(
+            "credentials.emptied_node_in_partition",
+            "credentials.revoked",
             "expiry.edge_was_due",
             "expiry.floor_was_due",
             "fault.after_promotion",
             "fault.in_idle_cluster",
+            "founding.RESUME_CREATION.replicas.1",
+            "founding.interrupted_file_operation",
             "group.acknowledged",
             "group.created_again",
             "confirmation.confirmed",

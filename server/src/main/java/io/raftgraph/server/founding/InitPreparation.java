@@ -1,6 +1,5 @@
-package io.raftgraph.server;
+package io.raftgraph.server.founding;
 
-import io.raftgraph.engine.runtime.Platform;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.server.config.HostPort;
@@ -35,9 +34,9 @@ final class InitPreparation {
 
   private volatile List<HostPort> peers;
 
-  InitPreparation(Platform platform) {
-    dataFiles = platform.getFileSystem();
-    witnessFiles = platform.getWitnessFileSystem();
+  InitPreparation(FileSystem dataFiles, FileSystem witnessFiles) {
+    this.dataFiles = dataFiles;
+    this.witnessFiles = witnessFiles;
     earlierNonces = readNonces(dataFiles);
     unusedNonces = readNonces(witnessFiles).stream().filter(earlierNonces::contains).toList();
     List<HostPort> storedPeers = new ArrayList<>();
