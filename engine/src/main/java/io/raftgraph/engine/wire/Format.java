@@ -9,9 +9,6 @@ import com.google.protobuf.Message;
 public sealed interface Format {
   Format EMPTY = fields("");
 
-  /** An encoding that no test pins. A release must have none. */
-  Format UNPINNED = new Unpinned();
-
   /**
    * A few fields in a fixed order.
    *
@@ -26,9 +23,6 @@ public sealed interface Format {
 
   /** What the class {@code className} writes, of which a golden sample exists. */
   record Encoded(String className) implements Format {}
-
-  /** See {@link #UNPINNED}. */
-  record Unpinned() implements Format {}
 
   static Format fields(String layout) {
     return new Fields(layout);

@@ -1,7 +1,6 @@
 package io.raftgraph.engine.wire;
 
 import static io.raftgraph.engine.wire.Format.EMPTY;
-import static io.raftgraph.engine.wire.Format.UNPINNED;
 import static io.raftgraph.engine.wire.Format.encodedBy;
 import static io.raftgraph.engine.wire.Format.fields;
 import static io.raftgraph.engine.wire.Format.protobuf;
@@ -180,15 +179,15 @@ public enum MessageType {
 
   // Reads: 80-99
 
-  SHARD_READ(80, 1, UNPINNED, UNPINNED),
-  BULK_SHARD_READ(81, 1, UNPINNED, UNPINNED, Flag.BULK),
+  SHARD_READ(80, 1, encodedBy("ShardReadRequest"), encodedBy("ShardReadReply")),
+  BULK_SHARD_READ(81, 1, encodedBy("ShardReadRequest"), encodedBy("ShardReadReply"), Flag.BULK),
   BARRIER_PROBE(82, 1, fields("incarnation:long round:varint [shard:varint]")),
   BARRIER_REPORT(
       83,
       1,
       fields(
           "incarnation:long round:varint [shard:varint termPlusOne:varint index:varint isLeader:boolean]")),
-  NODE_READ(84, 1, UNPINNED, UNPINNED),
+  NODE_READ(84, 1, encodedBy("NodeReadRequest"), encodedBy("NodeReadReply")),
 
   /** A read for the receiver's traversal index; see {@code ReadForwarder}. */
   INDEX_READ(85, 1, fields("readRequestField:byte request:rest"), fields("response:rest")),

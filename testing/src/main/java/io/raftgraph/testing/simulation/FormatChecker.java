@@ -138,7 +138,7 @@ final class FormatChecker implements Network.Observer, ReplicaListener {
         case Format.Fields fields ->
             skipFields(LAYOUTS.computeIfAbsent(fields.layout(), Layout::parse), input);
         case Format.Protobuf protobuf -> skipProtobuf(protobuf, input);
-        case Format.Encoded _, Format.Unpinned _ -> input.skip(input.remaining());
+        case Format.Encoded _ -> input.skip(input.remaining());
       }
       if (input.hasRemaining()) {
         throw new MalformedDataException(input.remaining() + " bytes remain");

@@ -17,6 +17,7 @@ import io.raftgraph.protocol.v1.Step;
 import io.raftgraph.protocol.v1.TimeOrder;
 import io.raftgraph.protocol.v1.Value;
 import io.raftgraph.protocol.v1.VertexId;
+import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.testing.upgrade.Samples;
 import java.util.List;
@@ -66,6 +67,7 @@ public final class ReadSamples {
         AggregateRequest.newBuilder().addAllSum(NAMES).addAllMin(NAMES).addAllMax(NAMES).build();
     ExpandOutput totals = new ExpandOutput.PartialAggregates(aggregate, false);
     addRead("neighbors", encodeExpansion(new ExpandOutput.Neighbors()));
+    addUnslicedRead(encodeExpansion(new ExpandOutput.Neighbors()));
     addRead("timestamps", encodeExpansion(new ExpandOutput.Timestamps()));
     addRead("edges", encodeExpansion(new ExpandOutput.Edges(null)));
     addRead("totals", encodeExpansion(totals));
@@ -145,6 +147,17 @@ public final class ReadSamples {
     assertThat(read.runSlice(store, Integer.MAX_VALUE)).isTrue();
     samples.add("LocalRead output for " + name, read.getOutput().toByteArray());
     read.close();
+  }
+
+  /** The framing of a record in the reply to {@code NODE_READ}. */
+  private void addUnslicedRead(byte[] parameters) {
+    LocalRead read = new LocalRead();
+    read.configureOperator(new WireReader(encode(output -> output.writeBytes(parameters))));
+    samples.add(
+        "LocalRead output of readItem",
+        output ->
+            assertThat(read.readItem(store, SOURCE, Long.MIN_VALUE, 1000, 1000, output))
+                .isPositive());
   }
 
   /** Uses every kind of condition, and matches all elements. */

@@ -9,6 +9,7 @@ import io.raftgraph.engine.archive.proto.RestoreAreaState;
 import io.raftgraph.engine.clock.ClockSamples;
 import io.raftgraph.engine.index.feed.IndexSamples;
 import io.raftgraph.engine.lifecycle.LifecycleSamples;
+import io.raftgraph.engine.query.message.ReadCallSamples;
 import io.raftgraph.engine.rebuild.RebuildSamples;
 import io.raftgraph.engine.recovery.RecoverySamples;
 import io.raftgraph.engine.repair.RepairSamples;
@@ -62,7 +63,6 @@ final class FormatDescription {
 
   final Set<String> lines = new TreeSet<>();
   final Set<String> unsampledClasses = new TreeSet<>();
-  final Set<String> unpinnedSubjects = new TreeSet<>();
 
   private final Samples samples = new Samples();
   private final Set<Descriptor> describedTypes = new HashSet<>();
@@ -78,6 +78,7 @@ final class FormatDescription {
     PeerSamples.addTo(samples);
     PinSamples.addTo(samples);
     PositionSamples.addTo(samples);
+    ReadCallSamples.addTo(samples);
     ReadSamples.addTo(samples);
     RebuildSamples.addTo(samples);
     RecoverySamples.addTo(samples);
@@ -92,25 +93,25 @@ final class FormatDescription {
 
     samples.listLines().forEach(lines::add);
     for (MessageType type : MessageType.values()) {
-      String reply = type.reply() == null ? "" : " -> " + describeFormat(type.name(), type.reply());
+      String reply = type.reply() == null ? "" : " -> " + describeFormat(type.reply());
       lines.add(
           "message %03d since level %d = %s%s%s"
               .formatted(
                   type.id(),
                   type.featureLevel(),
-                  describeFormat(type.name(), type.body()),
+                  describeFormat(type.body()),
                   reply,
                   type.isBulk() ? ", bulk" : ""));
     }
     for (SystemKeys.Definition key : SystemKeys.listDefinitions()) {
       lines.add(
           "key %s since level %d = %s"
-              .formatted(key.key(), key.featureLevel(), describeFormat(key.key(), key.format())));
+              .formatted(key.key(), key.featureLevel(), describeFormat(key.format())));
     }
     EMBEDDED_TYPES.forEach(this::describeType);
   }
 
-  private String describeFormat(String subject, Format format) {
+  private String describeFormat(Format format) {
     return switch (format) {
       case Format.Fields fields -> "(" + fields.layout() + ")";
       case Format.Protobuf protobuf -> {
@@ -123,10 +124,6 @@ final class FormatDescription {
           unsampledClasses.add(encoded.className());
         }
         yield encoded.className();
-      }
-      case Format.Unpinned _ -> {
-        unpinnedSubjects.add(subject);
-        yield "unpinned";
       }
     };
   }

@@ -14,7 +14,7 @@ import java.util.TreeSet;
  * level N has added, and never changes. Only {@code level-N.unreleased.txt} is regenerated.
  */
 record GoldenFiles(Path directory, int maxLevel) {
-  boolean isReleased() {
+  private boolean isReleased() {
     return Files.exists(getReleasedFile(maxLevel));
   }
 

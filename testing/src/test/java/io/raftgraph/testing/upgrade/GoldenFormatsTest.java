@@ -1,7 +1,6 @@
 package io.raftgraph.testing.upgrade;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.raftgraph.engine.wire.FeatureRange;
 import java.io.IOException;
@@ -26,11 +25,5 @@ class GoldenFormatsTest {
   @Test
   void everyEncodingClassOfTheCatalogueHasASample() {
     assertThat(FORMATS.unsampledClasses).isEmpty();
-  }
-
-  @Test
-  void releasedLevelHasNoUnpinnedFormat() {
-    assumeTrue(FILES.isReleased(), () -> "still unpinned: " + FORMATS.unpinnedSubjects);
-    assertThat(FORMATS.unpinnedSubjects).isEmpty();
   }
 }

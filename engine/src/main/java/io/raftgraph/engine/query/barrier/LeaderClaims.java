@@ -1,11 +1,10 @@
 package io.raftgraph.engine.query.barrier;
 
 import io.raftgraph.engine.query.barrier.BarrierProbes.RemoteReplica;
+import io.raftgraph.engine.query.message.NodeReadReply;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.shard.LogReport;
 import io.raftgraph.protocol.wire.WireReader;
-import io.raftgraph.protocol.wire.WireWriter;
-import io.raftgraph.raft.Configuration;
 import io.raftgraph.raft.HistoryEpochs;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -121,14 +120,6 @@ public final class LeaderClaims {
     this.lastClaims = new Claim[loop.getTopology().getShardCount()];
   }
 
-  public static void writeClaim(long term, Configuration configuration, WireWriter reply) {
-    List<Integer> voters = configuration.voters();
-    reply.writeVarint(term).writeVarint(configuration.index()).writeVarint(voters.size());
-    for (int index = 0; index < voters.size(); index++) {
-      reply.writeVarint(voters.get(index));
-    }
-  }
-
   /** Starts to confirm the claim that the leader of {@code shard} will probably repeat. */
   public void prepareClaim(int shard, long round) {
     Claim claim = lastClaims[shard];
@@ -137,27 +128,19 @@ public final class LeaderClaims {
     }
   }
 
-  /** Reads a claim, and returns null if it is already confirmed for a request of {@code round}. */
-  public @Nullable Claim readClaim(int shard, int leaderId, long round, WireReader reply) {
-    long term = reply.readVarint();
-    long configurationIndex = reply.readVarint();
-    int voterCount = reply.readVarint32();
-    int offset = reply.position();
-    for (int index = 0; index < voterCount; index++) {
-      reply.readVarint32();
-    }
+  /**
+   * Returns the claim of {@code header}, or null if it is already confirmed for a request of {@code
+   * round}.
+   */
+  public @Nullable Claim readClaim(int shard, int leaderId, long round, NodeReadReply header) {
+    long term = header.getClaimedTerm();
+    long configurationIndex = header.getConfigurationIndex();
     Claim claim = lastClaims[shard];
     if (claim == null
         || claim.leaderId != leaderId
         || claim.term != term
         || claim.configurationIndex != configurationIndex) {
-      claim =
-          new Claim(
-              shard,
-              leaderId,
-              term,
-              configurationIndex,
-              new WireReader(reply.array(), offset, reply.position() - offset));
+      claim = new Claim(shard, leaderId, term, configurationIndex, header.getVoterIds());
       lastClaims[shard] = claim;
     }
     if (claim.isConfirmed(round)) {

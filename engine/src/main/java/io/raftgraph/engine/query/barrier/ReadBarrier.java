@@ -1,13 +1,12 @@
 package io.raftgraph.engine.query.barrier;
 
+import io.raftgraph.engine.query.message.CallStamp;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.shard.LogReport;
 import io.raftgraph.engine.shard.ReplicaView;
 import io.raftgraph.engine.shard.ReplicaViews;
 import io.raftgraph.graph.log.ChangedVertices;
 import io.raftgraph.protocol.ShardRouting;
-import io.raftgraph.protocol.wire.WireReader;
-import io.raftgraph.protocol.wire.WireWriter;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -83,19 +82,19 @@ public final class ReadBarrier {
     return new RequestStart(probes.getNextRound(), nextCallNumber);
   }
 
-  /** Adds {@code start} to a call, for {@link #readRound} on its receiver. */
-  public void writeRequestStart(RequestStart start, WireWriter call) {
-    call.writeLong(coordinatorId).writeLong(nextCallNumber++).writeLong(start.callNumber);
+  /** Returns the stamp of the next call of a request, for {@link #recordCall} on its receiver. */
+  public CallStamp createCallStamp(RequestStart start) {
+    return new CallStamp(coordinatorId, nextCallNumber++, start.callNumber);
   }
 
-  /** Returns this loop's round for the request that {@code call} belongs to. */
-  public long readRound(WireReader call) {
+  /** Returns this loop's round for the request whose call has {@code stamp}. */
+  public long recordCall(CallStamp stamp) {
     if (roundsByCoordinator.size() > MAX_COORDINATOR_COUNT) {
       roundsByCoordinator.clear();
     }
     return roundsByCoordinator
-        .computeIfAbsent(call.readLong(), _ -> new CallRounds())
-        .recordCall(call.readLong(), call.readLong(), probes.getNextRound());
+        .computeIfAbsent(stamp.coordinatorId(), _ -> new CallRounds())
+        .recordCall(stamp.callNumber(), stamp.firstCallNumber(), probes.getNextRound());
   }
 
   /** Ends the wait of {@code read} within about {@code timeoutNs}, possibly at once. */

@@ -21,7 +21,6 @@ import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.ShardRead;
 import io.raftgraph.protocol.v1.TraverseResponse;
-import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
@@ -218,12 +217,6 @@ public final class QueryExecution {
     } else {
       resources.loop.getCalls().callAnyReplica(shard, type, deadlineNs, call);
     }
-  }
-
-  /** Reads the first position, the lag and the last position with which a shard's reply begins. */
-  public void readReplyHeader(int shard, WireReader reply) {
-    addShardRead(shard, reply.readVarint(), reply.readVarint(), reply.readVarint());
-    observedIndexes.addIndex(shard, reply.readVarint());
   }
 
   public void addShardRead(int shard, long appliedIndex, long lagEntries, long lagMs) {

@@ -8,6 +8,7 @@ import io.raftgraph.engine.query.limit.LargeReadAdmission;
 import io.raftgraph.engine.query.limit.QueryLimits;
 import io.raftgraph.engine.query.limit.QueryMemory;
 import io.raftgraph.engine.query.limit.SliceScheduler;
+import io.raftgraph.engine.query.message.NodeReadReply;
 import io.raftgraph.engine.query.request.ReadOptions;
 import io.raftgraph.engine.query.routing.HopHedger;
 import io.raftgraph.engine.query.routing.ReplicaSelector;
@@ -48,6 +49,9 @@ public final class QueryResources {
 
   /** Scratch space of {@code NodeScatter}. */
   public final WireReader replyReader = new WireReader();
+
+  /** Scratch space of {@code NodeScatter}. */
+  public final NodeReadReply replyHeader = new NodeReadReply();
 
   public final ShardGrouper shardGrouper;
   public final ReadBarrier barrier;

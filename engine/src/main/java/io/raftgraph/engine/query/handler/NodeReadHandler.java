@@ -1,9 +1,15 @@
 package io.raftgraph.engine.query.handler;
 
-import io.raftgraph.engine.query.barrier.LeaderClaims;
+import static io.raftgraph.engine.query.message.NodeReadReply.ANSWERED;
+import static io.raftgraph.engine.query.message.NodeReadReply.DECLINED;
+import static io.raftgraph.engine.query.message.NodeReadReply.LAGGING;
+import static io.raftgraph.engine.query.message.NodeReadReply.TOO_LARGE;
+
 import io.raftgraph.engine.query.barrier.PendingRead;
 import io.raftgraph.engine.query.barrier.ReadBarrier;
 import io.raftgraph.engine.query.buffer.ScratchBuffers;
+import io.raftgraph.engine.query.message.NodeReadReply;
+import io.raftgraph.engine.query.message.NodeReadRequest;
 import io.raftgraph.engine.runtime.Caller;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.shard.PageLoader;
@@ -27,27 +33,9 @@ import org.jspecify.annotations.Nullable;
  * ReplicaView} of each item's shard, once they have passed the {@link ReadBarrier}. Calls run in
  * batches, so that their cache misses overlap.
  *
- * <p>A reply has a status per item, and may end early. Nothing is sliced.
+ * <p>Nothing is sliced.
  */
 public final class NodeReadHandler {
-  /** Followed by the number of examined edges and the record. */
-  public static final int ANSWERED = 0;
-
-  /** The node has no current replica of the item's shard, or that replica is behind. */
-  public static final int LAGGING = 1;
-
-  /** No majority reported in time, or the replica was applying a large entry. */
-  static final int DECLINED = 2;
-
-  /** The item exceeds two slices or the size limit, keeps missing pages, or its operator failed. */
-  public static final int TOO_LARGE = 3;
-
-  /**
-   * Like {@link #ANSWERED}, but first followed by an optional claim for {@link LeaderClaims} and by
-   * the applied index. They also hold for the later items with {@link #ANSWERED}.
-   */
-  public static final int ANSWERED_WITH_HEADER = 4;
-
   /** A call starts no further item after this many slices of work. */
   private static final int MAX_SLICE_COUNT = 4;
 
@@ -61,7 +49,7 @@ public final class NodeReadHandler {
     /** Returns false if the reply is no longer needed. */
     boolean isWaiting();
 
-    /** Appends the reply's size limit, the operator's parameters, and each item after its hash. */
+    /** Appends the operation of a {@link NodeReadRequest}. */
     void writeOperation(WireWriter output);
 
     /** Delivers {@code reply}, and returns whether the caller may reuse its array. */
@@ -136,7 +124,7 @@ public final class NodeReadHandler {
   private final Slice item = new Slice();
   private long itemHash;
 
-  /** Whether {@link #item} needs {@link #ANSWERED_WITH_HEADER}. */
+  /** Whether {@link #item} needs {@link NodeReadReply#ANSWERED_WITH_HEADER}. */
   private boolean needsHeader;
 
   /** The term that the leader of {@link #item} claims, or 0. */
@@ -170,25 +158,21 @@ public final class NodeReadHandler {
     barrier.addRead(new NodeRead(client, vertexHashes, round, acceptsClaims), timeoutNs);
   }
 
-  /**
-   * A call is the request's start, whether it accepts claims, the barrier's timeout, the item count
-   * and the operation.
-   */
   private void onCall(Caller caller, WireReader call) {
-    long round = barrier.readRound(call);
-    boolean acceptsClaims = call.readBoolean();
-    long timeoutNs = call.readVarint();
-    long[] vertexHashes = new long[call.readVarint32()];
+    NodeReadRequest header = NodeReadRequest.readFrom(call);
+    long round = barrier.recordCall(header.stamp());
+    long[] vertexHashes = new long[header.itemCount()];
     byte[] operation = call.readRaw(call.remaining());
-    request.wrap(operation, 0, operation.length).readInt();
+    NodeReadRequest.readMaxReplyBytes(request.wrap(operation, 0, operation.length));
     request.skip(request.readVarint32());
     for (int index = 0; index < vertexHashes.length; index++) {
       readItem();
       vertexHashes[index] = itemHash;
     }
     barrier.addRead(
-        new NodeRead(new RemoteClient(caller, operation), vertexHashes, round, acceptsClaims),
-        timeoutNs);
+        new NodeRead(
+            new RemoteClient(caller, operation), vertexHashes, round, header.acceptsClaims()),
+        header.timeoutNs());
   }
 
   private void runBatch() {
@@ -235,7 +219,8 @@ public final class NodeReadHandler {
         int offset = batch.reserve(Integer.BYTES) + Integer.BYTES;
         read.client.writeOperation(batch);
         batch.setInt(offset - Integer.BYTES, batch.size() - offset);
-        request.wrap(batch.array(), offset, batch.size() - offset).readInt();
+        NodeReadRequest.readMaxReplyBytes(
+            request.wrap(batch.array(), offset, batch.size() - offset));
         itemCount += prefetcher.addRequest(request);
         batchReads.add(read);
       }
@@ -245,14 +230,14 @@ public final class NodeReadHandler {
 
   /** Reads {@link #item} and its hash from {@link #request}, and returns its argument. */
   private long readItem() {
-    itemHash = request.readLong();
+    itemHash = NodeReadRequest.readVertexHash(request);
     item.readDelimited(request);
     return LocalRead.readArgument(request);
   }
 
   @SuppressWarnings("ReferenceEquality")
   private void writeReply(NodeRead read) {
-    int maxReplySize = request.readInt();
+    int maxReplySize = NodeReadRequest.readMaxReplyBytes(request);
     int completeSize = 0;
     try {
       operator.configureOperator(request);
@@ -335,13 +320,10 @@ public final class NodeReadHandler {
   private void writeAnswerStatus(ReplicaView view, long appliedIndex) {
     needsHeader |= appliedIndex != answeredIndex;
     answeredIndex = appliedIndex;
-    reply.writeByte(needsHeader ? ANSWERED_WITH_HEADER : ANSWERED);
     if (needsHeader) {
-      reply.writeBoolean(claimedTerm > 0);
-      if (claimedTerm > 0) {
-        LeaderClaims.writeClaim(claimedTerm, view.getConfiguration(), reply);
-      }
-      reply.writeVarint(appliedIndex);
+      NodeReadReply.writeHeader(claimedTerm, view.getConfiguration(), appliedIndex, reply);
+    } else {
+      reply.writeByte(ANSWERED);
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.raftgraph.engine.query.handler;
 
+import io.raftgraph.engine.query.message.NodeReadRequest;
 import io.raftgraph.engine.runtime.NodeFailures;
 import io.raftgraph.engine.shard.ReplicaView;
 import io.raftgraph.engine.shard.ReplicaViews;
@@ -64,7 +65,7 @@ final class NodeReadPrefetcher {
     int itemCount = 0;
     for (; request.hasRemaining(); itemCount++) {
       int itemOffset = request.position();
-      long vertexHash = request.readLong();
+      long vertexHash = NodeReadRequest.readVertexHash(request);
       request.skip(request.readVarint32());
       LocalRead.readArgument(request);
       if (namesLists && !lists.readsCache()) {
@@ -142,7 +143,7 @@ final class NodeReadPrefetcher {
   }
 
   private void addLists(WireReader request) {
-    int shard = ShardRouting.getShard(request.readLong(), shardCount);
+    int shard = ShardRouting.getShard(NodeReadRequest.readVertexHash(request), shardCount);
     ReplicaView view = views.get(shard);
     if (view == null || !tryLockForBatch(shard, view)) {
       return;

@@ -7,6 +7,10 @@ import io.raftgraph.engine.query.limit.QueryLimits;
 import io.raftgraph.engine.query.limit.QueryMemory;
 import io.raftgraph.engine.query.limit.ReadTimeouts;
 import io.raftgraph.engine.query.limit.SliceScheduler;
+import io.raftgraph.engine.query.message.ShardReadReply;
+import io.raftgraph.engine.query.message.ShardReadRequest;
+import io.raftgraph.engine.query.message.ShardReadRequest.FollowerRead;
+import io.raftgraph.engine.query.message.ShardReadRequest.LeaderRead;
 import io.raftgraph.engine.query.request.ReadOptions;
 import io.raftgraph.engine.runtime.Caller;
 import io.raftgraph.engine.runtime.EngineLoop;
@@ -24,6 +28,7 @@ import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.storage.file.CorruptFileException;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,10 +40,6 @@ import org.jspecify.annotations.Nullable;
  * and runs a {@link LocalRead} on it.
  */
 public final class ShardReadHandler {
-  public static final int READ_INDEX_READ = 0;
-  public static final int FOLLOWER_READ = 1;
-  public static final int BARRIER_READ = 2;
-
   /** After this time a replica that is behind a bookmark lets another replica try. */
   private static final long BOOKMARK_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
@@ -298,15 +299,16 @@ public final class ShardReadHandler {
     }
 
     private void sendReply(LocalRead read) {
-      caller
-          .reply()
-          .writeVarint(appliedIndex)
-          .writeVarint(lagEntries)
-          .writeVarint(lagMs)
-          .writeVarint(replica.getAppliedIndex())
-          .writeVarint(read.getExaminedEdgeCount())
-          .writeBoolean(read.hasExceededEdgeLimit())
-          .writeRaw(read.getOutput().array(), 0, read.getOutput().size());
+      WireWriter reply = caller.reply();
+      new ShardReadReply(
+              appliedIndex,
+              lagEntries,
+              lagMs,
+              replica.getAppliedIndex(),
+              read.getExaminedEdgeCount(),
+              read.hasExceededEdgeLimit())
+          .writeTo(reply);
+      reply.writeRaw(read.getOutput().array(), 0, read.getOutput().size());
     }
 
     private void closeRead(LocalRead read) {
@@ -410,33 +412,31 @@ public final class ShardReadHandler {
   }
 
   private void onCall(Replica replica, Caller caller, WireReader request) {
-    long remainingNs = request.readVarint();
+    ShardReadRequest header = ShardReadRequest.readFrom(request);
+    long remainingNs = header.remainingNs();
     long deadlineNs = loop.getNowNs() + remainingNs;
-    int mode = request.readByte();
-    if (mode != FOLLOWER_READ) {
-      long round = barrier.readRound(request);
-      long minIndex = request.readVarint();
-      Task task = new Task(replica, caller, deadlineNs, ReadOptions.UNBOUNDED_LAG, request);
-      if (mode == BARRIER_READ) {
-        task.awaitBarrier(round, minIndex, ReadBarrier.getTimeoutNs(remainingNs));
-      } else {
-        task.awaitLeaderRead();
+    switch (header.requirement()) {
+      case LeaderRead read -> {
+        long round = barrier.recordCall(read.stamp());
+        Task task = new Task(replica, caller, deadlineNs, ReadOptions.UNBOUNDED_LAG, request);
+        if (read.usesBarrier()) {
+          task.awaitBarrier(round, read.minIndex(), ReadBarrier.getTimeoutNs(remainingNs));
+        } else {
+          task.awaitLeaderRead();
+        }
       }
-    } else if (replica.isCurrent()) {
-      long bookmarkPosition = request.readVarint();
-      long preferredIndex = request.readVarint();
-      Task task = new Task(replica, caller, deadlineNs, request.readLong(), request);
-      // A quarter of the remaining time leaves enough for the other replicas.
-      long timeoutNs = Math.min(BOOKMARK_TIMEOUT_NS, remainingNs / 4);
-      long bookmarkDeadlineNs = loop.getNowNs() + timeoutNs;
-      if (preferredIndex > replica.getAppliedIndex()) {
-        Runnable next = () -> task.awaitLagBound(bookmarkPosition, bookmarkDeadlineNs);
-        replica.awaitApplied(preferredIndex, bookmarkDeadlineNs, Waiter.of(next, next));
-      } else {
-        task.awaitLagBound(bookmarkPosition, bookmarkDeadlineNs);
+      case FollowerRead read when replica.isCurrent() -> {
+        Task task = new Task(replica, caller, deadlineNs, read.maxLagMs(), request);
+        // A quarter of the remaining time leaves enough for the other replicas.
+        long bookmarkDeadlineNs = loop.getNowNs() + Math.min(BOOKMARK_TIMEOUT_NS, remainingNs / 4);
+        if (read.preferredIndex() > replica.getAppliedIndex()) {
+          Runnable next = () -> task.awaitLagBound(read.bookmarkPosition(), bookmarkDeadlineNs);
+          replica.awaitApplied(read.preferredIndex(), bookmarkDeadlineNs, Waiter.of(next, next));
+        } else {
+          task.awaitLagBound(read.bookmarkPosition(), bookmarkDeadlineNs);
+        }
       }
-    } else {
-      caller.redirect();
+      case FollowerRead _ -> caller.redirect();
     }
   }
 }

@@ -6,6 +6,9 @@ import io.raftgraph.engine.query.buffer.SliceTable;
 import io.raftgraph.engine.query.execution.QueryExecution;
 import io.raftgraph.engine.query.execution.QueryResources;
 import io.raftgraph.engine.query.handler.NodeReadHandler;
+import io.raftgraph.engine.query.message.CallStamp;
+import io.raftgraph.engine.query.message.NodeReadReply;
+import io.raftgraph.engine.query.message.NodeReadRequest;
 import io.raftgraph.engine.query.routing.HopHedger;
 import io.raftgraph.engine.query.routing.ShardGrouper;
 import io.raftgraph.engine.runtime.EngineLoop;
@@ -66,10 +69,12 @@ public final class NodeScatter implements Runnable, HopHedger.HedgedHop {
 
     @Override
     public void writeOperation(WireWriter output) {
-      output.writeInt((int) ((long) scatter.getParallelBytes() * itemCount / vertexHashes.length));
-      output.writeBytes(scatter.getParameters());
+      int maxReplyBytes =
+          (int) ((long) scatter.getParallelBytes() * itemCount / vertexHashes.length);
+      NodeReadRequest.beginOperation(maxReplyBytes, scatter.getParameters(), output);
       for (int item = firstItem; item != NO_ITEM; item = nextItems[item]) {
-        scatter.writeItem(item, output.writeLong(vertexHashes[item]));
+        NodeReadRequest.beginItem(vertexHashes[item], output);
+        scatter.writeItem(item, output);
       }
     }
 
@@ -92,9 +97,10 @@ public final class NodeScatter implements Runnable, HopHedger.HedgedHop {
 
     @Override
     protected void writeRequest(WireWriter output) {
-      resources.barrier.writeRequestStart(execution.getStart(), output);
-      output.writeBoolean(execution.acceptsClaims());
-      writeOperation(output.writeVarint(getTimeoutNs()).writeVarint(itemCount));
+      CallStamp stamp = resources.barrier.createCallStamp(execution.getStart());
+      new NodeReadRequest(stamp, execution.acceptsClaims(), getTimeoutNs(), itemCount)
+          .writeTo(output);
+      writeOperation(output);
     }
 
     @Override
@@ -331,17 +337,19 @@ public final class NodeScatter implements Runnable, HopHedger.HedgedHop {
     boolean isOutdated = false;
     for (int item = part.firstItem; reply.hasRemaining(); item = part.nextItems[item]) {
       int status = reply.readByte();
-      if (status == NodeReadHandler.ANSWERED_WITH_HEADER) {
-        claim = reply.readBoolean() ? readClaim(getShard(item), part.node, reply) : null;
-        appliedIndex = reply.readVarint();
+      if (status == NodeReadReply.ANSWERED_WITH_HEADER) {
+        NodeReadReply header = resources.replyHeader;
+        header.readHeader(reply);
+        claim = header.getClaimedTerm() > 0 ? readClaim(getShard(item), part.node, header) : null;
+        appliedIndex = header.getAppliedIndex();
         isHeaderUnused = true;
         isOutdated = appliedIndex < execution.getObservedIndexes().getMinIndex(getShard(item));
         if (isOutdated) {
           resources.replicaSelector.recordLaggingReplica(getShard(item), part.node);
         }
-        status = NodeReadHandler.ANSWERED;
+        status = NodeReadReply.ANSWERED;
       }
-      if (status == NodeReadHandler.ANSWERED) {
+      if (status == NodeReadReply.ANSWERED) {
         if (readRecord(item, isOutdated, reply) && isHeaderUnused) {
           isHeaderUnused = false;
           execution.addShardRead(getShard(item), appliedIndex, 0, 0);
@@ -350,23 +358,23 @@ public final class NodeScatter implements Runnable, HopHedger.HedgedHop {
             execution.addOpenClaim(claim);
           }
         }
-      } else if (status == NodeReadHandler.TOO_LARGE) {
+      } else if (status == NodeReadReply.TOO_LARGE) {
         hasLargeItem = true;
         itemNodes[item] = TOO_LARGE;
       } else {
         resources.declinedItemCounter.increment();
-        if (status == NodeReadHandler.LAGGING) {
+        if (status == NodeReadReply.LAGGING) {
           resources.replicaSelector.recordLaggingReplica(getShard(item), part.node);
         }
       }
     }
   }
 
-  private LeaderClaims.@Nullable Claim readClaim(int shard, int node, WireReader reply) {
+  private LeaderClaims.@Nullable Claim readClaim(int shard, int node, NodeReadReply header) {
     return resources
         .barrier
         .getClaims()
-        .readClaim(shard, node, execution.getStart().round(), reply);
+        .readClaim(shard, node, execution.getStart().round(), header);
   }
 
   /**

@@ -5,7 +5,11 @@ import static java.util.Objects.requireNonNull;
 import io.raftgraph.engine.query.buffer.SliceTable;
 import io.raftgraph.engine.query.execution.QueryBudget;
 import io.raftgraph.engine.query.execution.QueryExecution;
-import io.raftgraph.engine.query.handler.ShardReadHandler;
+import io.raftgraph.engine.query.message.ShardReadReply;
+import io.raftgraph.engine.query.message.ShardReadRequest;
+import io.raftgraph.engine.query.message.ShardReadRequest.FollowerRead;
+import io.raftgraph.engine.query.message.ShardReadRequest.LeaderRead;
+import io.raftgraph.engine.query.message.ShardReadRequest.Requirement;
 import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.graph.store.Slice;
@@ -243,19 +247,17 @@ public final class Scatter {
 
   private void writeRequestHeader(int shard, WireWriter output) {
     long remainingNs = execution.getDeadlineNs() - execution.getResources().loop.getNowNs();
-    output.writeVarint(Math.max(0, remainingNs));
-    if (execution.getOptions().consistency() == Consistency.LEADER) {
-      output.writeByte(
-          usesBarrier ? ShardReadHandler.BARRIER_READ : ShardReadHandler.READ_INDEX_READ);
-      execution.getResources().barrier.writeRequestStart(execution.getStart(), output);
-      output.writeVarint(execution.getObservedIndexes().getMinIndex(shard));
-    } else {
-      output
-          .writeByte(ShardReadHandler.FOLLOWER_READ)
-          .writeVarint(execution.getBookmarkIndex(shard))
-          .writeVarint(execution.getPreferredFollowerIndex())
-          .writeLong(execution.getOptions().maxLagMs());
-    }
+    Requirement requirement =
+        execution.getOptions().consistency() == Consistency.LEADER
+            ? new LeaderRead(
+                usesBarrier,
+                execution.getResources().barrier.createCallStamp(execution.getStart()),
+                execution.getObservedIndexes().getMinIndex(shard))
+            : new FollowerRead(
+                execution.getBookmarkIndex(shard),
+                execution.getPreferredFollowerIndex(),
+                execution.getOptions().maxLagMs());
+    new ShardReadRequest(Math.max(0, remainingNs), requirement).writeTo(output);
   }
 
   private void sendInParallel(MessageType type, int count) {
@@ -359,9 +361,12 @@ public final class Scatter {
   private void readReply(Partition partition, Records target, boolean hadWholeEdgeBudget) {
     QueryBudget budget = execution.getBudget();
     WireReader reply = new WireReader(requireNonNull(partition.reply));
-    execution.readReplyHeader(partition.shard, reply);
-    budget.addExaminedEdges(reply.readVarint());
-    boolean exceededEdgeLimit = reply.readBoolean();
+    ShardReadReply header = ShardReadReply.readFrom(reply);
+    execution.addShardRead(
+        partition.shard, header.firstIndex(), header.lagEntries(), header.lagMs());
+    execution.getObservedIndexes().addIndex(partition.shard, header.lastIndex());
+    budget.addExaminedEdges(header.examinedEdgeCount());
+    boolean exceededEdgeLimit = header.exceededEdgeLimit();
     if (exceededEdgeLimit && hadWholeEdgeBudget) {
       throw budget.createEdgeLimitError();
     }

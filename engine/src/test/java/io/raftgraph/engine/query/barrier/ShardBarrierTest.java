@@ -2,6 +2,7 @@ package io.raftgraph.engine.query.barrier;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.raftgraph.engine.query.message.NodeReadReply;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.RecordingPlatform;
 import io.raftgraph.engine.shard.FakeReplica;
@@ -83,12 +84,13 @@ class ShardBarrierTest {
     int leaderId = 2;
     LeaderClaims claims = new LeaderClaims(loop, (report, _) -> report.set(5, 1, false), probes);
     WireWriter claim = new WireWriter();
-    LeaderClaims.writeClaim(5, Configuration.ofVoters(List.of(leaderId, 3, 4)), claim);
+    NodeReadReply.writeHeader(5, Configuration.ofVoters(List.of(leaderId, 3, 4)), 1, claim);
+    NodeReadReply header = new NodeReadReply();
+    header.readHeader(new WireReader(claim.array(), 1, claim.size() - 1));
 
     receiveReport(reporterId, READ_ROUND + roundOffset, reportedTerm, 9, false);
 
-    assertThat(
-            claims.readClaim(0, leaderId, READ_ROUND, new WireReader(claim.toByteArray())) == null)
+    assertThat(claims.readClaim(0, leaderId, READ_ROUND, header) == null)
         .isEqualTo(expectsConfirmation);
   }
 
