@@ -1,12 +1,8 @@
 package io.raftgraph.client;
 
 import io.grpc.Channel;
-import io.grpc.ClientInterceptors;
-import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.netty.shaded.io.netty.channel.EventLoop;
-import io.grpc.stub.MetadataUtils;
-import io.raftgraph.protocol.DeadlineHeader;
 import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.ShardRouting;
@@ -40,19 +36,14 @@ import io.raftgraph.protocol.v1.WriteRequest;
 import io.raftgraph.protocol.v1.WriteResponse;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.io.IOException;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /**
@@ -63,8 +54,6 @@ import java.util.function.Supplier;
  * with it. Cancelling a future or interrupting a thread does not cancel the request.
  */
 public final class RaftGraphClient implements AutoCloseable {
-  private static final long STALL_RETRY_DELAY_MS = 250;
-
   private final ClientThreads threads;
   private final boolean ownsThreads;
   private final EventLoop loop;
@@ -73,8 +62,8 @@ public final class RaftGraphClient implements AutoCloseable {
   private final ChannelPool channels;
   private final TopologyTracker tracker;
   private final CallDispatcher dispatcher;
-  private final String requestIdPrefix = createRequestIdPrefix();
-  private final AtomicLong requestCount = new AtomicLong();
+  private final UnaryCaller unaryCaller;
+  private final WriteIdentities identities;
   private final AtomicBoolean closed = new AtomicBoolean();
 
   RaftGraphClient(ClientBuilder options) {
@@ -94,6 +83,8 @@ public final class RaftGraphClient implements AutoCloseable {
             options.isBulk);
     tracker = new TopologyTracker(loop, channels, options.addresses, timeoutMs);
     dispatcher = new CallDispatcher(loop, channels, tracker, callbacks, options);
+    unaryCaller = new UnaryCaller(loop, channels, tracker, closed::get);
+    identities = new WriteIdentities(tracker::getClusterTimeMs);
   }
 
   /** Connects with default options to {@code addresses}: {@code HOST:PORT[,...]} of any nodes. */
@@ -245,10 +236,10 @@ public final class RaftGraphClient implements AutoCloseable {
           Errors.createDetail(ErrorCode.INVALID_ARGUMENT, "invalid request: " + e.getMessage()));
       return;
     }
-    WriteRequest sentIdentity = addIdentity(identity);
+    WriteRequest sentIdentity = identities.addIdentity(identity);
     byte[] encoded = EncodedWrites.appendIdentity(request.array(), request.size(), sentIdentity);
     PendingCall call = new PendingCall(type, vertexHash, encoded, timeoutMs, handler);
-    markWrite(call, identity, sentIdentity, timeMs -> {});
+    WriteIdentities.markWrite(call, identity, sentIdentity, timeMs -> {});
     submitEncoded(call);
   }
 
@@ -304,69 +295,7 @@ public final class RaftGraphClient implements AutoCloseable {
    */
   public <Q, R> CompletableFuture<R> callAsync(
       MethodDescriptor<Q, R> method, Q request, Duration timeout) {
-    long startNs = System.nanoTime();
-    return sendAttempt(method, request, timeout)
-        .exceptionallyCompose(
-            failure -> {
-              Duration elapsed = Duration.ofNanos(System.nanoTime() - startNs);
-              Duration remaining = timeout.minus(elapsed).minusMillis(STALL_RETRY_DELAY_MS);
-              // A shorter attempt would time out, and hide the cause.
-              boolean hasTimeForFailover = remaining.compareTo(elapsed.multipliedBy(2)) > 0;
-              if (remaining.toMillis() < STALL_RETRY_DELAY_MS
-                  || !(failure.getCause() instanceof RaftGraphException error)
-                  || !(error.getDetail().equals(Errors.STALL_REFUSAL)
-                      || error.getDetail().equals(Errors.AUDIT_REFUSAL)
-                      || (hasTimeForFailover && needsFailover(method, error.getDetail())))) {
-                return CompletableFuture.failedFuture(failure);
-              }
-              return CompletableFuture.completedFuture(remaining)
-                  .thenComposeAsync(
-                      nextTimeout -> callAsync(method, request, nextTimeout),
-                      CompletableFuture.delayedExecutor(
-                          STALL_RETRY_DELAY_MS, TimeUnit.MILLISECONDS));
-            });
-  }
-
-  private <Q, R> CompletableFuture<R> sendAttempt(
-      MethodDescriptor<Q, R> method, Q request, Duration timeout) {
-    ErrorDetail textError = RequestText.findError(request);
-    if (textError != null) {
-      return runOnLoop(() -> CompletableFuture.failedFuture(new RaftGraphException(textError)));
-    }
-    ErrorCode transportCode = method.isSafe() ? ErrorCode.UNAVAILABLE : ErrorCode.OUTCOME_UNKNOWN;
-    return runOnLoop(tracker::findResponsiveAddress)
-        .thenCompose(
-            address ->
-                UnaryCalls.sendCall(
-                        attachDeadline(channels.getChannel(address), timeout),
-                        method,
-                        request,
-                        timeout.toMillis())
-                    .exceptionally(
-                        failure -> {
-                          ErrorDetail error =
-                              UnaryCalls.convertFailure(failure, address, transportCode);
-                          if (needsFailover(method, error)) {
-                            loop.execute(() -> tracker.markIsolated(address));
-                          }
-                          throw new RaftGraphException(error);
-                        }));
-  }
-
-  private static boolean needsFailover(MethodDescriptor<?, ?> method, ErrorDetail error) {
-    return error.equals(Errors.AUDIT_REFUSAL)
-        || (method.isSafe() && error.getCode() == ErrorCode.NO_QUORUM);
-  }
-
-  /** Lets the node refuse a command that the network delivers after its {@code timeout}. */
-  private Channel attachDeadline(Channel channel, Duration timeout) {
-    Metadata headers = new Metadata();
-    long timeMs = tracker.getClusterTimeMs();
-    if (timeMs > 0) {
-      headers.put(DeadlineHeader.KEY, DeadlineHeader.formatTime(timeMs, timeout.toMillis()));
-    }
-    return ClientInterceptors.intercept(
-        channel, MetadataUtils.newAttachHeadersInterceptor(headers));
+    return unaryCaller.sendCall(method, request, timeout);
   }
 
   /** Returns the last routing table that the client fetched. */
@@ -376,7 +305,8 @@ public final class RaftGraphClient implements AutoCloseable {
 
   /** Fetches the routing table again. The future completes on the I/O thread. */
   public CompletableFuture<Topology> refreshTopology() {
-    return runOnLoop(
+    return unaryCaller
+        .runOnLoop(
             () -> {
               tracker.reconnectFailedChannels();
               return tracker.refreshTopology();
@@ -427,13 +357,6 @@ public final class RaftGraphClient implements AutoCloseable {
     }
   }
 
-  private <R> CompletableFuture<R> runOnLoop(Supplier<CompletableFuture<R>> operation) {
-    if (closed.get()) {
-      return CompletableFuture.failedFuture(new RaftGraphException(CallDispatcher.CLOSED_ERROR));
-    }
-    return CompletableFuture.supplyAsync(operation, loop).thenCompose(result -> result);
-  }
-
   private <R> R sendBlocking(TypedCall<R> call) {
     List<CompletableFuture<Runnable>> completions = new ArrayList<>(1);
     return awaitResult(
@@ -462,7 +385,7 @@ public final class RaftGraphClient implements AutoCloseable {
       TypedCall<R> original, CallbackQueue queue, Consumer<PendingCall> onAdmitted) {
     TypedCall<R> call =
         original.request() instanceof WriteRequest write
-            ? original.withRequest(addIdentity(write))
+            ? original.withRequest(identities.addIdentity(write))
             : original;
     FutureHandler<R> handler = new FutureHandler<>(call, queue);
     byte[] vertex = call.vertex().toByteArray();
@@ -475,7 +398,8 @@ public final class RaftGraphClient implements AutoCloseable {
             handler);
     pendingCall.isFollowerRead = call.consistency() == Consistency.FOLLOWER;
     if (original.request() instanceof WriteRequest write) {
-      markWrite(pendingCall, write, (WriteRequest) call.request(), handler::setFirstAttemptTime);
+      WriteIdentities.markWrite(
+          pendingCall, write, (WriteRequest) call.request(), handler::setFirstAttemptTime);
     }
     ErrorDetail refusal = RequestText.findError(call.request(), pendingCall.request);
     if (refusal == null) {
@@ -487,37 +411,5 @@ public final class RaftGraphClient implements AutoCloseable {
       handler.reportRefusal(refusal, loop);
     }
     return handler.future;
-  }
-
-  private WriteRequest addIdentity(WriteRequest request) {
-    WriteRequest.Builder builder = request.toBuilder();
-    if (request.getRequestId().isEmpty()) {
-      builder.setRequestId(createRequestId());
-      builder.setRequestIdIsUnique(true);
-    }
-    if (request.getFirstAttemptTimeMs() == 0) {
-      builder.setFirstAttemptTimeMs(tracker.getClusterTimeMs());
-    }
-    return builder.build();
-  }
-
-  /** Tells {@code call} whether it is new or an {@link IncompleteWriteException}'s retry. */
-  private static void markWrite(
-      PendingCall call, WriteRequest original, WriteRequest sent, LongConsumer timeListener) {
-    if (original.getFirstAttemptTimeMs() == 0) {
-      call.markNewWrite(sent.getFirstAttemptTimeMs(), timeListener);
-    } else if (!original.getRequestId().isEmpty()) {
-      call.markResent();
-    }
-  }
-
-  private String createRequestId() {
-    return requestIdPrefix + Long.toHexString(requestCount.incrementAndGet());
-  }
-
-  private static String createRequestIdPrefix() {
-    byte[] randomBytes = new byte[12];
-    new SecureRandom().nextBytes(randomBytes);
-    return Base64.getUrlEncoder().encodeToString(randomBytes);
   }
 }

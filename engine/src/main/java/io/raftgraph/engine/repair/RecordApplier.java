@@ -3,6 +3,7 @@ package io.raftgraph.engine.repair;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.shard.PreparedRange;
 import io.raftgraph.engine.shard.RangeArrayPool;
+import io.raftgraph.engine.shard.RepairTarget;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.graph.state.EntryPreparer;
 import io.raftgraph.storage.segment.EncodedRecords;
@@ -21,14 +22,14 @@ final class RecordApplier implements RecordTransfer.Sink<RecordApplier.Prepared>
   /** {@code range} keeps its mutations in {@code output}. */
   record Prepared(PreparedRange range, EntryPreparer.Output output) {}
 
-  private final Replica.RepairTarget target;
+  private final RepairTarget target;
   private final Replica replica;
   private final EngineLoop loop;
   private final ArrayDeque<EntryPreparer.Output> freeOutputs = new ArrayDeque<>();
 
   private final RangeArrayPool arrays = new RangeArrayPool();
 
-  RecordApplier(Replica.RepairTarget target) {
+  RecordApplier(RepairTarget target) {
     this.target = target;
     this.replica = target.getReplica();
     this.loop = replica.getLoop();

@@ -7,6 +7,7 @@ import io.raftgraph.engine.retention.HistoryLosses;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Node;
 import io.raftgraph.engine.shard.NodeReplicas;
+import io.raftgraph.engine.shard.RepairTarget;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.ReplicaListener;
 import io.raftgraph.engine.shard.Replicas;
@@ -109,8 +110,7 @@ public final class RepairService implements ReplicaListener {
   }
 
   @Override
-  public void onRepairRequired(
-      Replica.RepairTarget target, int leaderId, Configuration configuration) {
+  public void onRepairRequired(RepairTarget target, int leaderId, Configuration configuration) {
     if (backoff.isDelayed(target.getReplica())) {
       // The leader's next heartbeat requests the repair again.
       loop.runNextCycle(target.getReplica().getRaft()::finishRepair);

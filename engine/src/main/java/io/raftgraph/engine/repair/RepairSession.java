@@ -2,6 +2,7 @@ package io.raftgraph.engine.repair;
 
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.shard.AppliedState;
+import io.raftgraph.engine.shard.RepairTarget;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.ShardSettings;
 import io.raftgraph.protocol.v1.RepairProgress;
@@ -21,7 +22,7 @@ final class RepairSession {
   private static final Logger LOG = LoggerFactory.getLogger(RepairSession.class);
   private static final long RETRY_DELAY_NS = TimeUnit.SECONDS.toNanos(1);
 
-  private final Replica.RepairTarget target;
+  private final RepairTarget target;
   private final Replica replica;
   private final EngineLoop loop;
   private final List<Integer> peers;
@@ -42,7 +43,7 @@ final class RepairSession {
   private boolean hasInstalledSnapshot;
 
   RepairSession(
-      Replica.RepairTarget target,
+      RepairTarget target,
       List<Integer> peers,
       RepairBudgets budgets,
       CopyBackoff backoff,

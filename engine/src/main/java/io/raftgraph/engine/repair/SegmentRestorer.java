@@ -1,7 +1,6 @@
 package io.raftgraph.engine.repair;
 
 import io.raftgraph.engine.background.BackgroundQueue;
-import io.raftgraph.engine.membership.MembershipService;
 import io.raftgraph.engine.retention.HistoryLosses;
 import io.raftgraph.engine.retention.RetentionFloor;
 import io.raftgraph.engine.runtime.EngineLoop;
@@ -23,7 +22,6 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import org.slf4j.Logger;
@@ -42,8 +40,7 @@ final class SegmentRestorer implements ReplicaListener {
 
   private static final int MAX_STEP_SEGMENT_COUNT = 64;
   private static final long MAX_STEP_BYTES = 1 << 20;
-  private static final int MAX_MISS_COUNT = 10;
-  private static final long MAX_CAUGHT_UP_LAG_MS = 1000;
+  static final long MAX_CAUGHT_UP_LAG_MS = 1000;
 
   private final EngineLoop loop;
   private final Replicas replicas;
@@ -52,7 +49,7 @@ final class SegmentRestorer implements ReplicaListener {
   private final BooleanSupplier isRepairIdle;
   private final BackfillSpace space;
   private final CopyBackoff backoff;
-  private final HistoryLosses losses;
+  private final SegmentLocator locator;
   private final SequencedSet<Integer> waitingShards = new LinkedHashSet<>();
   private final BitSet runningShards = new BitSet();
 
@@ -64,13 +61,6 @@ final class SegmentRestorer implements ReplicaListener {
 
   /** Per shard, the retention floor below which the quarantined segments were last deleted. */
   private final Map<Integer, Long> cleanedFloorIndexes = new HashMap<>();
-
-  private final Map<Integer, Misses> missesByShard = new HashMap<>();
-
-  /**
-   * The consecutive queries in which no member of one configuration had the entry {@code index}.
-   */
-  private record Misses(long index, long configurationIndex, int count) {}
 
   /** The result of the part of a backfill step that needs no peer. */
   private record LocalStep(int restoredCount, long spaceLimit, boolean isSpaceLow) {}
@@ -86,7 +76,7 @@ final class SegmentRestorer implements ReplicaListener {
       HistoryLosses losses) {
     this.backoff = backoff;
     this.space = space;
-    this.losses = losses;
+    this.locator = new SegmentLocator(loop, losses);
     this.loop = loop;
     this.replicas = replicas;
     this.queue = queue;
@@ -113,7 +103,7 @@ final class SegmentRestorer implements ReplicaListener {
     shardsToClean.set(replica.getShard());
     checkpointIndexes.remove(replica.getShard());
     cleanedFloorIndexes.remove(replica.getShard());
-    missesByShard.remove(replica.getShard());
+    locator.resetMisses(replica.getShard());
   }
 
   @Override
@@ -210,7 +200,7 @@ final class SegmentRestorer implements ReplicaListener {
               _ -> finishStep(replica, false));
       return;
     }
-    queryPeers(
+    locator.queryPeers(
         replica,
         range.end().index(),
         manifests ->
@@ -318,7 +308,7 @@ final class SegmentRestorer implements ReplicaListener {
               if (step.restoredCount() > 0) {
                 finishBackfill(replica, step.restoredCount());
               } else {
-                queryPeers(
+                locator.queryPeers(
                     replica,
                     lastIndex,
                     manifests -> {
@@ -430,65 +420,6 @@ final class SegmentRestorer implements ReplicaListener {
   private void finishBackfill(Replica replica, int segmentCount) {
     loop.getMeterRegistry().counter("raftgraph.repair.backfilled.segments").increment(segmentCount);
     finishStep(replica, segmentCount > 0);
-  }
-
-  private void queryPeers(Replica replica, long index, Consumer<List<Manifest>> onResult) {
-    Receiver receiver = Receiver.of(replica);
-    List<Integer> peers = receiver.selectPeers(replica.getRaft().configuration().members());
-    // Learners need not answer. A rebuild turns dead voters into learners, whose removal waits
-    // for the backfill.
-    // To a replica that is cut off, all nodes look dead.
-    boolean isConnected = replica.isCaughtUp(MAX_CAUGHT_UP_LAG_MS);
-    List<Integer> voters =
-        receiver.selectPeers(replica.getRaft().configuration().voters()).stream()
-            .filter(nodeId -> !(isConnected && isDeadAndDraining(nodeId)))
-            .toList();
-    ManifestQuery.start(
-        receiver,
-        peers,
-        index,
-        manifests -> {
-          countMiss(
-              replica,
-              index,
-              manifests.stream().map(Manifest::nodeId).toList().containsAll(voters)
-                  && manifests.stream()
-                      .allMatch(
-                          manifest ->
-                              manifest.segmentStarts().isEmpty()
-                                  && !manifest.hasQuarantinedEntry()));
-          onResult.accept(manifests);
-        });
-  }
-
-  /**
-   * The removal of such a voter waits for the backfill too. Silence alone gives up no entry,
-   * because the node may return with the last copy.
-   */
-  private boolean isDeadAndDraining(int nodeId) {
-    return loop.getNode().getPeerHealth().getUnansweredNs(nodeId)
-            >= loop.getSettings().get(MembershipService.DEAD_NODE_TIMEOUT).toNanos()
-        && loop.getTopology().isDraining(nodeId);
-  }
-
-  /** Gives up an entry that every peer has repeatedly answered that it lacks. */
-  private void countMiss(Replica replica, long index, boolean isMissingEverywhere) {
-    Misses previous = missesByShard.remove(replica.getShard());
-    if (!isMissingEverywhere) {
-      return;
-    }
-    long configurationIndex = replica.getRaft().configuration().index();
-    int earlierCount =
-        previous != null
-                && previous.index() == index
-                && previous.configurationIndex() == configurationIndex
-            ? previous.count()
-            : 0;
-    Misses misses = new Misses(index, configurationIndex, earlierCount + 1);
-    missesByShard.put(replica.getShard(), misses);
-    if (misses.count() >= MAX_MISS_COUNT) {
-      losses.reportLostEntry(replica, index);
-    }
   }
 
   private void copySegments(

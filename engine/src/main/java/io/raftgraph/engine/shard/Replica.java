@@ -17,7 +17,6 @@ import io.raftgraph.storage.segment.LogEntry;
 import io.raftgraph.storage.segment.SegmentLog;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -413,7 +412,7 @@ public final class Replica {
 
   void onRepairRequired(int leaderId, Configuration configuration) {
     updateView();
-    RepairTarget target = new RepairTarget();
+    RepairTarget target = new RepairTarget(this, replicas, checkpointer);
     replicas.notifyListeners(
         listener -> listener.onRepairRequired(target, leaderId, configuration));
   }
@@ -454,67 +453,21 @@ public final class Replica {
     loop.getNode().getPlatform().freeInBackground(state::close);
   }
 
-  /**
-   * The operations that change the replica outside Raft. Only {@link
-   * ReplicaListener#onRepairRequired} provides them.
-   */
-  public final class RepairTarget {
-    private RepairTarget() {}
+  /** See {@link RepairTarget#replaceState}. */
+  void replaceState(AppliedState replacement) {
+    AppliedState previous = applied;
+    previous.stopSharing();
+    applied = replacement;
+    replicas.notifyListeners(listener -> listener.onStateReplaced(this));
+    checkpointer.cancel(() -> closeInBackground(previous));
+    releaseAppliedWaiters();
+  }
 
-    public Replica getReplica() {
-      return Replica.this;
-    }
+  void releaseAppliedWaiters() {
+    appliedWaiters.releaseThrough(applied.getIndex());
+  }
 
-    public void setProgress(@Nullable RepairProgress progress) {
-      repairProgress = progress;
-    }
-
-    /**
-     * Abandons a checkpoint in progress and then runs {@code onStopped}. None starts during a
-     * repair.
-     */
-    public void cancelCheckpoint(Runnable onStopped) {
-      checkpointer.cancel(onStopped);
-    }
-
-    /** Applies the next committed entry, which a repair copied, and appends it to the segments. */
-    public void applyCopiedEntry(LogEntry entry) {
-      applyEntry(ReplicaRaftHost.toEntry(entry));
-    }
-
-    /** Like {@link #applyCopiedEntry}, for entries that a background thread has decoded. */
-    public void applyCopiedRange(PreparedRange range) {
-      if (isClosed) {
-        return;
-      }
-      getLog().appendRecords(range.records());
-      Consumer<PreparedRange.Run> onRunApplied =
-          run ->
-              replicas.notifyListeners(
-                  listener ->
-                      listener.onEntriesCopied(Replica.this, () -> range.decodeEntries(run)));
-      if (runOrQuarantine(() -> applied.applyRange(range, onRunApplied))) {
-        appliedWaiters.releaseThrough(applied.getIndex());
-      }
-    }
-
-    /**
-     * Replaces the applied state during a repair. The segments must end at the index of {@code
-     * replacement}.
-     */
-    public void replaceState(AppliedState replacement) {
-
-      AppliedState previous = applied;
-      previous.stopSharing();
-      applied = replacement;
-      replicas.notifyListeners(listener -> listener.onStateReplaced(Replica.this));
-      checkpointer.cancel(() -> closeInBackground(previous));
-      appliedWaiters.releaseThrough(applied.getIndex());
-    }
-
-    /** Ends a repair: records the applied index in the WAL, and resumes the Raft log after it. */
-    public void installRepairedPrefix() {
-      installAppliedPrefix();
-    }
+  void setRepairProgress(@Nullable RepairProgress progress) {
+    repairProgress = progress;
   }
 }

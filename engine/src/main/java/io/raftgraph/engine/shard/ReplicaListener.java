@@ -28,8 +28,7 @@ public interface ReplicaListener {
    * Called when the log of {@code leaderId} cannot bring {@code target} up to date, so that it must
    * copy from the members of {@code configuration}.
    */
-  default void onRepairRequired(
-      Replica.RepairTarget target, int leaderId, Configuration configuration) {}
+  default void onRepairRequired(RepairTarget target, int leaderId, Configuration configuration) {}
 
   /** Called when a repair has replaced {@link Replica#getState}, before the old state is freed. */
   default void onStateReplaced(Replica replica) {}
