@@ -81,6 +81,7 @@ Every figure below is from its entry, which has the machine, the load and the no
 | [shared-reads](shared-reads.md) | Must a read run on its shard's loop? | No: a read-write lock per shard, and one call per node | From 37.8 to 21.9 messages per payment, with other changes |
 | [barrier-reads](barrier-reads.md) | Can any replica answer a leader read? | Yes, behind a quorum barrier. **Replaced** as the default by [leader-claims](leader-claims.md) | None: equal CPU, and 2.6 ms more for the median check |
 | [leader-claims](leader-claims.md) | Can a leader answer before its barrier? | Yes; the coordinator confirms its claim meanwhile | Timely checks from 33-58% to 72-79% on 30 machines, for 7% more CPU |
+| [read-mechanisms](read-mechanisms.md) | With the index, can a confirmation, handler or scatter go? | No: without each, some read is slower | None; 0 lines deleted. Calls per shard alone would take 1.5 to 2 times as long |
 
 ## Queries
 

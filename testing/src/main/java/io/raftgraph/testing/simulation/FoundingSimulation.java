@@ -15,7 +15,8 @@ import java.util.stream.IntStream;
 
 /**
  * A run in which concurrent {@code admin init} commands reach empty nodes, while messages are lost
- * and the nodes restart, reboot, and lose or roll back their disks. See journal/simulated-founding-and-credentials.md.
+ * and the nodes restart, reboot, and lose or roll back their disks. See
+ * journal/simulated-founding-and-credentials.md.
  */
 final class FoundingSimulation {
   private static final long FAULT_PHASE_NS = 15 * Scheduler.SECOND_NS;
