@@ -25,6 +25,28 @@ public final class ClusterStatuses {
                     && shard.getReplicasList().stream().allMatch(ClusterStatuses::isCurrent));
   }
 
+  /** Returns the number of shards whose leader is one of {@code nodeIds}. */
+  public static long countLeaderships(StatusResponse status, List<Integer> nodeIds) {
+    return status.getShardsList().stream()
+        .filter(shard -> nodeIds.contains(shard.getLeader()))
+        .count();
+  }
+
+  /**
+   * Returns the fewest shards that {@code nodeIds} lead if the leaderships are spread evenly over
+   * the nodes that hold replicas.
+   */
+  public static long computeEvenLeadershipCount(StatusResponse status, List<Integer> nodeIds) {
+    List<Integer> replicaNodeIds =
+        status.getShardsList().stream()
+            .flatMap(shard -> shard.getReplicasList().stream())
+            .map(ReplicaStatus::getNode)
+            .distinct()
+            .toList();
+    return replicaNodeIds.stream().filter(nodeIds::contains).count()
+        * (status.getShardsCount() / replicaNodeIds.size());
+  }
+
   /** Returns the reachable index nodes. */
   public static List<NodeStatus> listIndexNodes(StatusResponse status) {
     return status.getNodesList().stream().filter(NodeStatus::hasTraversalIndex).toList();

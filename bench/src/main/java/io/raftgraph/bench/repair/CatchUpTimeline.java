@@ -29,10 +29,10 @@ final class CatchUpTimeline {
   CatchUpTimeline(List<Integer> nodeIds, StatusResponse statusBeforeFailure) {
     this.nodeIds = nodeIds;
     // A node that its peers measured as slow just before the failure led less than its share.
-    long evenShare =
-        (long) nodeIds.size()
-            * (statusBeforeFailure.getShardsCount() / statusBeforeFailure.getNodesCount());
-    this.normalLeadershipCount = Math.max(evenShare, countLeaderships(statusBeforeFailure));
+    this.normalLeadershipCount =
+        Math.max(
+            ClusterStatuses.computeEvenLeadershipCount(statusBeforeFailure, nodeIds),
+            ClusterStatuses.countLeaderships(statusBeforeFailure, nodeIds));
   }
 
   /**
@@ -68,14 +68,8 @@ final class CatchUpTimeline {
       case ALL_OPEN -> replicas.allMatch(replica -> replica.getAppliedIndex() > 0);
       case CURRENT -> ClusterStatuses.isFullyReplicated(status);
       case FULL_SERVICE ->
-          countLeaderships(status) >= normalLeadershipCount
+          ClusterStatuses.countLeaderships(status, nodeIds) >= normalLeadershipCount
               && !ClusterStatuses.isBuildingIndex(status);
     };
-  }
-
-  private long countLeaderships(StatusResponse sample) {
-    return sample.getShardsList().stream()
-        .filter(shard -> nodeIds.contains(shard.getLeader()))
-        .count();
   }
 }

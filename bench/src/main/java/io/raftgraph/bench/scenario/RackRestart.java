@@ -25,6 +25,7 @@ public final class RackRestart implements Scenario {
    *
    * @param catchUpMs from the restart until every replica was current
    * @param indexReadyMs until every index was ready too
+   * @param fullServiceMs until the rack also led an even share of the shards
    */
   public record RackFailure(
       List<Integer> nodes,
@@ -33,7 +34,8 @@ public final class RackRestart implements Scenario {
       Period after,
       double writeOutageMs,
       @Nullable Long catchUpMs,
-      @Nullable Long indexReadyMs) {}
+      @Nullable Long indexReadyMs,
+      @Nullable Long fullServiceMs) {}
 
   /** A probe is too short to absorb a failover, so the rack is down throughout instead. */
   @Override
@@ -62,6 +64,10 @@ public final class RackRestart implements Scenario {
         catchUpMs != null && session.getOptions().schema().hasIndex()
             ? measureTimeMs(run, restartTime, status -> !ClusterStatuses.isBuildingIndex(status))
             : null;
+    Long fullServiceMs =
+        catchUpMs != null
+            ? measureTimeMs(run, restartTime, status -> isInFullService(status, nodeIds))
+            : null;
 
     int killSecond = (int) killTime.toSeconds();
     int restartSecond = (int) restartTime.toSeconds();
@@ -86,9 +92,16 @@ public final class RackRestart implements Scenario {
                         .summarizeSeconds(killSecond - 1, windowEnd)
                         .maxMs(),
                     catchUpMs,
-                    indexReadyMs)),
+                    indexReadyMs,
+                    fullServiceMs)),
             List.of(before, down, after),
             null);
+  }
+
+  private static boolean isInFullService(StatusResponse status, List<Integer> nodeIds) {
+    return !ClusterStatuses.isBuildingIndex(status)
+        && ClusterStatuses.countLeaderships(status, nodeIds)
+            >= ClusterStatuses.computeEvenLeadershipCount(status, nodeIds);
   }
 
   /** Returns the time from {@code start} until a status meets {@code condition}, or null. */
