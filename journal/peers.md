@@ -1,5 +1,11 @@
 # Comparisons with other systems
 
+## The standard variant's layout on `box`
+
+The standard variant's default was an index without `paid` on three of the six nodes with replicas. In short runs at 60,000 payments/s on a contended host, that layout
+answered 25.5 and 26.1% of the checks in time, at 10.0 and 10.9% steal. The layout of `production`, with `paid` in the index on dedicated nodes, answered 95.4% at 11.7% steal,
+and no request failed. That is one run, and none of them counts, but it agrees with [the choice for `production`](rated-load.md#short-runs). So it is now the default of both.
+
 ## Six server cores, with a tuned PostgreSQL
 
 [The report](reports/peers-0.2.0.md) has the machine, the commands and the trials. The host was contended, so a ratio uses the peer's best

@@ -79,7 +79,7 @@ public final class ProfileOptions {
       names = "--schema",
       paramLabel = "index|index-paid|index-newest|types|none",
       description =
-          "index: property types and a traversal index. index-paid: with the paid edges in it. index-newest: with the newest 32 of each card. Default: index, or none if --server-home has no index. For production and relaxed payments on box: index-paid, on dedicated index nodes.")
+          "index: property types and a traversal index. index-paid: with the paid edges in it. index-newest: with the newest 32 of each card. Default: index, or none if --server-home has no index. For payments on box, except full-fanout: index-paid, on dedicated index nodes.")
   @Nullable String schemaName;
 
   @Option(
@@ -135,12 +135,13 @@ public final class ProfileOptions {
   }
 
   /**
-   * Selects the layout with the highest rated load for the variants of {@code production} on {@code
-   * box}, unless an option has chosen one. See journal/rated-load.md.
+   * Selects the layout with the highest rated load on {@code box}, unless an option has chosen one.
+   * See journal/rated-load.md and journal/peers.md. {@code full-fanout} was not measured in that
+   * layout.
    */
   void applyRatedLayout() {
     if (profile == Profile.BOX
-        && ("production".equals(variant) || "relaxed".equals(variant))
+        && !"full-fanout".equals(variant)
         && !usesExternalCluster()
         && schemaName == null
         && nodeCount == null
