@@ -238,3 +238,12 @@ A last run of 240 s at 50,000/s had a rack down in windows 5 to 8, and returning
   by 4 ms on average, and a check's in 10, by 1 ms. With a rack down the difference is within the noise. Nodes send a fifth more packets.
 - Shorter gaps help writes only at 25,000/s, and cost a quarter more packets, so the gaps stay.
 - No single wait explains the distance from the model. A typical check spends 16 of its 23 ms in the quorum round. A write spends 14 ms on its claim, 7 on its commit and 13 on its in half, and the model has only two of those stages.
+
+## Fourth series: the whole job
+
+The user's job has never run: 600M edges, 50,000 `production` payments/s, and a rack down for 20 minutes, within the profile's 120 cores. One machine holds a twentieth of that data. The questions:
+
+1. Do the replicas and the index fit, and do the survivors carry that rate for 20 minutes without a failed request or a wrong answer?
+2. How long does the rack need until full service, now that [index checkpoints stay usable](index-restart.md)?
+
+The smallest cluster that answers this is that of the third series. It runs once, with the model directly before it.
