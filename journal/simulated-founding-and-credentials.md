@@ -10,7 +10,7 @@ process tests covered them, with one hand-picked interleaving each, and testers 
 | Protocol | Option | Verdict |
 |---|---|---|
 | Founding | Start the ordinary runs through `admin init` | Rejected: it shifts the random draws of every seed and scripted test |
-| | Extract the decision as `FoundingProtocol`, and run it without engines | Chosen. A run takes about 15 ms, so every seed has one |
+| | Extract the decision as `FoundingProtocol`, and run it without engines | Chosen. A run takes about 1.5 ms of CPU, so every seed has one |
 | Credentials | A model of the metadata group | Rejected: the protocol depends on how caches really spread |
 | | Install the real `CredentialStore` on simulated engines, with an injected clock and token generator | Chosen, for every tenth seed |
 
@@ -19,7 +19,7 @@ discovery reply, and its cluster map never changes. So it would miss a bug in th
 
 ## Results
 
-The founding run found nothing in 3,000 seeds. The credential run found two ways in which a revoked token outlives the timeout:
+The founding run found nothing in 30,000 seeds. The credential run found two ways in which a revoked token outlives the timeout:
 [an emptied node](bugs/emptied-node-confirms-revoked-token.md), which is fixed, and [an outdated map](bugs/outdated-map-confirms-revoked-token.md), which is not.
 Random faults found the first in 3 of 1,000 seeds, so a directed fault now moves an emptied node into a partition. About one run in eight
 has a return to an older cache that the node cannot detect, and checks no revocation from then on.
