@@ -20,7 +20,7 @@ groups:
         expr: raftgraph_replicas_confirmable > 0
         for: 1m
         labels: {severity: critical}
-        annotations: {summary: "{{ $labels.instance }} was rebooted, and {{ $value }} of its replicas wait for a node that is down"}
+        annotations: {summary: "{{ $labels.instance }} was rebooted, and {{ $value }} of its replicas wait for a node that is down, or for an operator"}
 
       - alert: WritesRefused
         expr: raftgraph_replicas_refusing_puts > 0

@@ -27,11 +27,11 @@ public interface RaftHost {
   }
 
   /**
-   * Returns whether the group is meant to have several voters. Otherwise the host itself refuses a
-   * disk that has lost entries, until an operator accepts the loss.
+   * Returns whether the group's only voter may lead although it is recovering for {@code reason}.
+   * Otherwise it waits for a confirmation of its disk, or for a rebuild.
    */
-  default boolean isReplicated() {
-    return false;
+  default boolean trustsOnlyCopy(HardState.RecoveryReason reason) {
+    return true;
   }
 
   /**

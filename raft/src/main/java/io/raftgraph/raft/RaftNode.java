@@ -351,6 +351,11 @@ public final class RaftNode {
     start();
   }
 
+  public boolean isOnlyVoter() {
+    return state.configuration().voters().size() == 1
+        && state.configuration().isVoter(state.nodeId);
+  }
+
   public boolean isRebuilding() {
     return state.isRebuilding();
   }

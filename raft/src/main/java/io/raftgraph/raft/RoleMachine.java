@@ -375,11 +375,10 @@ final class RoleMachine {
   }
 
   /**
-   * No other voter can refuse a log that lacks committed entries, whose indexes would be used
-   * again. Only a rebuild, which starts a new history, continues such a group.
+   * No other voter can refuse a log that lacks committed entries, whose indexes would be reused.
    */
   private boolean canLeadAlone() {
     return !state.isJoining()
-        && !(state.getRecoveryReason() == RecoveryReason.SUSPECT_DISK && state.host.isReplicated());
+        && (!state.isRecovering() || state.host.trustsOnlyCopy(state.getRecoveryReason()));
   }
 }

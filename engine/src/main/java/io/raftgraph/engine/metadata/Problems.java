@@ -43,7 +43,8 @@ final class Problems {
             shard.getLeader() == 0
                 && hasRole(shard, ReplicaStatus.Role.RECOVERING)
                 && !isBeingRebuilt(shard)
-                && !awaitsConfirmation(shard),
+                && !awaitsConfirmation(shard)
+                && findRebootedOnlyVoter(shard).isEmpty(),
         "no leader, and a replica that was rebooted or lost data waits for all other replicas",
         "Restart the unreachable nodes. If they or most of the shard's disks are permanently lost, `raftgraph admin force-leader` rebuilds the shard from its best remaining replica, and loses the saved writes that this lacks.");
     addShardProblem(
@@ -63,6 +64,7 @@ final class Problems {
     for (NodeStatus node : status.getNodesList()) {
       problems.addAll(node.getProblemsList());
       findConfirmationProblem(status, node.getId()).ifPresent(problems::add);
+      findOnlyVoterProblem(status, node.getId()).ifPresent(problems::add);
       if (node.getRelayedPeersCount() > 0) {
         problems.add(
             createProblem(
@@ -162,9 +164,7 @@ final class Problems {
             awaitsConfirmation(group)
                 && group.getReplicasList().stream()
                     .anyMatch(replica -> replica.getNode() == nodeId && replica.getConfirmable());
-    List<Integer> shards =
-        status.getShardsList().stream().filter(isAffected).map(ShardStatus::getShard).toList();
-    String groups = describeGroups(shards, isAffected.test(status.getMetadataGroup()));
+    String groups = describeGroups(status, isAffected);
     if (groups.isEmpty()) {
       return Optional.empty();
     }
@@ -175,6 +175,33 @@ final class Problems {
                 .formatted(groups, nodeId),
             "Restart the unreachable nodes. If they stay down, and the data directory of node %1$d was not restored, replaced or moved, `raftgraph admin confirm-disk --node %1$d` continues without them and loses nothing."
                 .formatted(nodeId)));
+  }
+
+  private static Optional<Integer> findRebootedOnlyVoter(ShardStatus group) {
+    return group.getReplicasList().stream()
+        .filter(replica -> replica.getOnlyVoter() && replica.getConfirmable())
+        .map(ReplicaStatus::getNode)
+        .findAny();
+  }
+
+  private static Optional<Problem> findOnlyVoterProblem(StatusResponse status, int nodeId) {
+    String groups =
+        describeGroups(status, group -> findRebootedOnlyVoter(group).equals(Optional.of(nodeId)));
+    return groups.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            createProblem(
+                Problem.Severity.CRITICAL,
+                "%s: no leader, because node %d was rebooted and has the only copy, which may be outdated."
+                    .formatted(groups, nodeId),
+                "If the data directory of node %1$d was not restored, replaced or moved, run `raftgraph admin confirm-disk --node %1$d`. Otherwise `raftgraph admin force-leader` continues without the writes that it lacks."
+                    .formatted(nodeId)));
+  }
+
+  private static String describeGroups(StatusResponse status, Predicate<ShardStatus> isAffected) {
+    List<Integer> shards =
+        status.getShardsList().stream().filter(isAffected).map(ShardStatus::getShard).toList();
+    return describeGroups(shards, isAffected.test(status.getMetadataGroup()));
   }
 
   private static String describeGroups(List<Integer> shards, boolean includesMetadataGroup) {

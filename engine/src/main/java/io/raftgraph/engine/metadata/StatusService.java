@@ -232,7 +232,8 @@ public final class StatusService {
             .setSequence(replica.getState().getNextSequence() - 1)
             .setBackfilling(
                 needsBackfill.test(replica) || !replica.getLog().getCorruptRanges().isEmpty())
-            .setRebuilding(replica.getRaft().isRebuilding())
+            .setRebuilding(replica.getRaft().isRebuilding() && !replica.getRaft().isRecovering())
+            .setOnlyVoter(replica.getRaft().isOnlyVoter())
             .setConfirmable(replica.getRaft().isConfirmable())
             .setLagging(!replica.isLeader() && !replica.isCaughtUp(MAX_LAG_MS))
             .setFeatureLevel(replica.getState().getFeatureLevel())

@@ -36,6 +36,9 @@ final class PlanExecutor implements ReplicaListener, Topology.Listener {
   private final MetadataStore metadata;
   private List<RecoveryPlan> storedPlans = List.of();
 
+  /** The stored plans that an earlier process has prepared. */
+  private List<RecoveryPlan> loadedPlans = List.of();
+
   PlanExecutor(EngineLoop loop, Replicas replicas, Rebuilds rebuilds, MetadataStore metadata) {
     this.loop = loop;
     this.replicas = replicas;
@@ -50,6 +53,11 @@ final class PlanExecutor implements ReplicaListener, Topology.Listener {
 
   EngineLoop getLoop() {
     return loop;
+  }
+
+  void loadStoredPlans(List<RecoveryPlan> plans) {
+    loadedPlans = plans;
+    setStoredPlans(plans);
   }
 
   void setStoredPlans(List<RecoveryPlan> plans) {
@@ -115,10 +123,14 @@ final class PlanExecutor implements ReplicaListener, Topology.Listener {
     return HistoryEpochs.getEpoch(replica.getTerm()) < getLastPlanOf(replica).getEpoch();
   }
 
-  /** A survivor that has since lost its disk or its log must not start the plan's epoch again. */
+  /**
+   * A survivor that has since lost its disk or its log must not start the plan's epoch again. A
+   * recovering one may have a copy of its disk from before a rebuild that has since ended.
+   */
   private boolean isSurvivor(Replica replica, RecoveryPlan plan, LostGroup group) {
     return group.getSurvivor() == loop.getNodeId()
         && storedPlans.contains(plan)
+        && !(loadedPlans.contains(plan) && replica.getRaft().isRecovering())
         && Planner.LOG_ORDER.compare(describeLog(replica), group) >= 0;
   }
 

@@ -52,7 +52,7 @@ final class PlanStore {
     this.controlPlane = controlPlane;
     this.executors = executors;
     storedPlans = PlanFile.PREPARED.readPlans(loop.getNode().getPlatform().getFileSystem());
-    executors.forEach(executor -> executor.setStoredPlans(storedPlans));
+    executors.forEach(executor -> executor.loadStoredPlans(storedPlans));
     loop.getCalls().register(MessageType.SURVEY_NODE, this::onSurvey);
     loop.getCalls()
         .register(

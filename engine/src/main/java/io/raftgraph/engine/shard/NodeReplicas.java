@@ -70,6 +70,9 @@ public final class NodeReplicas implements StorageHost, AutoCloseable {
       DiskConfirmation.install(loop, replicasByLoop, storage.getWal()::getWitnessGeneration);
     }
     new WitnessCheck(node, storage, replicasByLoop).install();
+    if (replicaCount == 1) {
+      new RollbackCheck(node, replicasByLoop).install();
+    }
     WalStallMonitor.install(node, storage.getWal());
   }
 

@@ -82,9 +82,15 @@ final class ReplicaRaftHost implements RaftHost {
         toEntries(log.getUncommittedEntries()));
   }
 
+  /**
+   * With one replica, a reboot must not need an operator, and the storage itself refuses a disk
+   * with a detected loss.
+   */
   @Override
-  public boolean isReplicated() {
-    return loop.getTopology().getClusterMap().getReplicaCount() > 1;
+  public boolean trustsOnlyCopy(HardState.RecoveryReason reason) {
+    return loop.getTopology().getClusterMap().getReplicaCount() == 1
+        && (reason != HardState.RecoveryReason.MISSING_WITNESS
+            || replicas.hasPassedRollbackCheck());
   }
 
   static HardState readHardState(ShardLog log) {

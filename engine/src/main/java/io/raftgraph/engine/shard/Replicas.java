@@ -79,6 +79,7 @@ public final class Replicas implements Topology.Listener {
   private volatile boolean isLoopCatchingUp;
   private Predicate<Replica> membershipGuard = _ -> true;
   private BooleanSupplier leadershipGuard = () -> true;
+  private boolean hasPassedRollbackCheck;
 
   Replicas(
       EngineLoop loop,
@@ -122,6 +123,18 @@ public final class Replicas implements Topology.Listener {
 
   boolean allowsLeadershipRequest() {
     return leadershipGuard.getAsBoolean();
+  }
+
+  /** See {@link RollbackCheck}. */
+  void passRollbackCheck() {
+    hasPassedRollbackCheck = true;
+    openReplicas.stream()
+        .filter(RollbackCheck::isAwaitingCheck)
+        .forEach(replica -> replica.getRaft().campaign());
+  }
+
+  boolean hasPassedRollbackCheck() {
+    return hasPassedRollbackCheck;
   }
 
   public CommitLatency getCommitLatency() {

@@ -245,6 +245,8 @@ public enum MessageType {
   FIND_ORPHANS(156, 1, protobuf(RebuildRead.class), protobuf(HalfPage.class), Flag.BULK),
   READ_OUTBOX(157, 1, protobuf(RebuildRead.class), protobuf(OutboxPage.class), Flag.BULK),
   GET_RECEIVED_MIRROR_VERSION(158, 1, fields("sourceShard:varint"), fields("version:varint")),
+  GET_LINK_POSITIONS(
+      159, 1, fields("peerShard:varint"), fields("receivedVersion:varint peerPosition:varint")),
 
   // Retention: 170-179
 

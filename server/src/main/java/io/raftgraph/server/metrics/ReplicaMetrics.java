@@ -69,7 +69,9 @@ public final class ReplicaMetrics {
     registerSum(
         "raftgraph.replicas.confirmable",
         replica ->
-            replica.getRaft().isConfirmable() && !replica.getRaft().getAwaitedVoters().isEmpty()
+            replica.getRaft().isConfirmable()
+                    && (replica.getRaft().isOnlyVoter()
+                        || !replica.getRaft().getAwaitedVoters().isEmpty())
                 ? 1
                 : 0);
     registerSum("raftgraph.replica.lag.entries", Replica::getLagEntries);

@@ -144,7 +144,8 @@ final class GroupChecker {
    */
   void checkStart(int shard, Position start, @Nullable Position confirmedPosition) {
     ShardPositions positions = shards.get(shard);
-    if (hasRebuild(shard)) {
+    // The observer's sequences are those of the new history from the start of a plan.
+    if (hasRebuild(shard) || !observer.hasOneHistory(shard)) {
       return;
     }
     if (positions.validStarts.isEmpty()) {

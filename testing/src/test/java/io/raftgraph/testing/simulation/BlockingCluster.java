@@ -143,6 +143,10 @@ public final class BlockingCluster implements AutoCloseable {
     return ScriptedShard.forceLeader(cluster, cluster.getMachine(nodeId));
   }
 
+  void confirmDisk(int nodeId) {
+    ScriptedShard.confirmDisk(cluster, cluster.getMachine(nodeId));
+  }
+
   /** Restarts {@code nodeIds} with empty disks, and waits until all replicas have caught up. */
   public void wipeNodes(int... nodeIds) {
     for (int nodeId : nodeIds) {

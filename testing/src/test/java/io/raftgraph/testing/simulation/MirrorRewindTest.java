@@ -30,7 +30,10 @@ class MirrorRewindTest {
   @ValueSource(ints = {1, 3, 5})
   void edgeOfARestoredSoleReplicaGetsItsInHalfOnce(int edgeCount) {
     try (BlockingCluster cluster = new BlockingCluster(1, 1, Map.of())) {
+      int nodeId = cluster.findLeader(0).orElseThrow();
       int targetShard = loseEdgesByRestore(cluster);
+      // A false confirmation, or an unreachable target, lets the restored replica lead.
+      cluster.confirmDisk(nodeId);
 
       cluster.write(createPuts(targetShard, "new", edgeCount));
       cluster.crashNode(cluster.findLeader(0).orElseThrow(), Duration.ZERO);
@@ -45,13 +48,37 @@ class MirrorRewindTest {
   }
 
   @Test
-  @ExpectedFailure("the halves of edges disagree after a sole replica's disk is restored")
   void halvesAgreeAfterASoleReplicaIsRestored() {
     try (BlockingCluster cluster = new BlockingCluster(1, 1, Map.of())) {
+      int nodeId = cluster.findLeader(0).orElseThrow();
       int targetShard = loseEdgesByRestore(cluster);
+      assertThat(cluster.findLeader(0)).isEmpty();
+
+      cluster.forceLeader(nodeId);
 
       assertThat(countHalves(cluster, targetShard, EdgeDirection.IN))
           .isEqualTo(countHalves(cluster, 0, EdgeDirection.OUT));
+    }
+  }
+
+  @Test
+  void restoredSoleReplicaThatLacksInHalvesDoesNotLead() {
+    try (BlockingCluster cluster = new BlockingCluster(1, 1, Map.of())) {
+      VertexId source = BlockingCluster.findVertex("account", findRemoteShard(cluster));
+
+      loseWriteByRestore(cluster, List.of(Mutations.putEdge(source, "paid", SOURCE, "", Map.of())));
+
+      assertThat(cluster.findLeader(0)).isEmpty();
+    }
+  }
+
+  @Test
+  @ExpectedFailure("no other node knows of the writes that a restored sole replica has lost")
+  void restoredSoleReplicaThatLacksOnlyAVertexDoesNotLead() {
+    try (BlockingCluster cluster = new BlockingCluster(1, 1, Map.of())) {
+      loseWriteByRestore(cluster, List.of(Mutations.putVertex(SOURCE, Map.of("risk", 1))));
+
+      assertThat(cluster.findLeader(0)).isEmpty();
     }
   }
 
@@ -102,27 +129,36 @@ class MirrorRewindTest {
 
   /** Restores the disk of shard 0 so that it loses three edges, and returns their target shard. */
   private static int loseEdgesByRestore(BlockingCluster cluster) {
-    Machine machine = cluster.cluster.getMachine(cluster.findLeader(0).orElseThrow());
-    int targetShard =
-        IntStream.range(1, BlockingCluster.SHARD_COUNT)
-            .filter(shard -> cluster.findLeader(shard).orElseThrow() != machine.nodeId)
-            .findFirst()
-            .orElseThrow();
+    int targetShard = findRemoteShard(cluster);
     cluster.write(createPuts(targetShard, "kept", 1));
+    loseWriteByRestore(cluster, createPuts(targetShard, "lost", 3));
+    return targetShard;
+  }
+
+  private static int findRemoteShard(BlockingCluster cluster) {
+    return IntStream.range(1, BlockingCluster.SHARD_COUNT)
+        .filter(shard -> !cluster.findLeader(shard).equals(cluster.findLeader(0)))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static void loseWriteByRestore(BlockingCluster cluster, List<Mutation> mutations) {
+    Machine machine = cluster.cluster.getMachine(cluster.findLeader(0).orElseThrow());
     cluster.runFor(Duration.ofSeconds(2));
     SimulatedFileSystem.Image backup = machine.disk.captureImage();
     List<Entry> log = cluster.cluster.observer.getEntries(0);
     List<Change> changes = cluster.cluster.observer.getChangesByShard().getFirst();
     int entryCount = log.size();
     int changeCount = changes.size();
-    cluster.write(createPuts(targetShard, "lost", 3));
+    cluster.write(mutations);
+    // A source logs the target's index with its next trim.
+    cluster.runFor(Duration.ofSeconds(2));
     cluster.cluster.cutPower(machine, 0);
     machine.disk.restoreImage(backup);
     // The observer would report the entries that the restore loses.
     log.subList(entryCount, log.size()).clear();
     changes.subList(changeCount, changes.size()).clear();
     cluster.runFor(Duration.ofSeconds(5));
-    return targetShard;
   }
 
   private static List<Mutation> createPuts(int targetShard, String keyPrefix, int count) {

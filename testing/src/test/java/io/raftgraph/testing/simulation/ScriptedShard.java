@@ -8,6 +8,7 @@ import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import io.raftgraph.engine.retention.RetentionFloor;
 import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.protocol.v1.ConfirmDiskRequest;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.ForceLeaderResponse;
 import io.raftgraph.protocol.v1.LostGroup;
@@ -145,6 +146,17 @@ final class ScriptedShard {
     }
     cluster.scheduler.runFor(SECOND_NS / 10);
     return plan;
+  }
+
+  static void confirmDisk(SimulatedCluster cluster, Machine machine) {
+    var _ =
+        callSuccessfully(
+            cluster,
+            machine,
+            ConfirmDiskRequest.newBuilder()
+                .setNode(machine.nodeId)
+                .setBootId(machine.process.getEngine().getWal().getWitnessGeneration())
+                .build());
   }
 
   static void wipeNode(SimulatedCluster cluster, Machine machine) {

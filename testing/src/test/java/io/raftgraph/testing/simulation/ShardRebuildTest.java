@@ -308,6 +308,10 @@ class ShardRebuildTest {
     IntStream.of(4, 5)
         .forEach(nodeId -> trial.cluster.cutPower(trial.cluster.getMachine(nodeId), 0));
     trial.runFor(Duration.ofSeconds(3));
+    // A rebooted only voter waits for this, and an unfinished rebuild for a repeated command.
+    IntStream.of(4, 5).forEach(trial::confirmDisk);
+    var _ = trial.send(4, RecoverySimulation.REQUEST);
+    trial.runFor(Duration.ofSeconds(5));
 
     trial.wipeNodes(1, 2, 3);
 
