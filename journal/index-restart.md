@@ -59,6 +59,19 @@ After an outage of a few minutes, the disk and the start leave about 30 s. The f
 | Packed keys in log pages | 54 instead of 66 bytes per change | The node would unpack them again on cores that are already the limit |
 | A higher compression level | 65 bytes at levels 2 and 3 | Random keys are most of the bytes |
 
+## Late checks in `index-loss`
+
+Single runs on six nodes of one core, on a busy machine, with under 0.4% of steal. All but the first had their data in memory, which excludes the shared disk.
+
+| Run | Timely checks | Where the late ones were |
+|---|--:|---|
+| Index beside replicas, 5,000/s, started with a negative nice value | 99.22%; 99.13% | Single seconds in every phase. In the second run, the worst one after the restart had safepoints of 306 and 172 ms: [a bug](bugs/negative-nice-starves-safepoints.md) |
+| The same with that fixed, and a normal nice value | 97.67% | No safepoint above 30 ms under the payments. Most came in the 8 s after the kill, when the two other index nodes had no idle time and also collected garbage. After the restart, 300 came with collections, and 766 in one second |
+| `production` on dedicated index nodes, 3,000/s | 100% | None. The index was ready 13 s after the node listened, and the run ended 5 s later |
+
+So the returning index itself delayed no check in these runs, but survivors with one full core have no room for a collection. **The stall of about 130 ms, 3 s after the launch, is not traced.** The first run had a similar one after 5 s.
+It also delayed commits, and the run without a returning replica had none. Wrong guess: that the survivors load the classes of repair then. They load about 20.
+
 ## Memory limits
 
 A declaration above `index.memory.size` was tried on every index node in turn, and each dropped its working index first. Now one failure stops the others for an hour, also while that node is down.
