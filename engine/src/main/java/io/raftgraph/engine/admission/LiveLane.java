@@ -29,7 +29,7 @@ final class LiveLane {
   private static final long WRITE_ALLOWANCE_FACTOR = 4;
 
   // The turns while several kinds of requests wait. A kind that needs less leaves the rest.
-  private static final int READS_PER_WRITE = 6;
+  private static final int READS_PER_WRITE = 3;
   private static final int REQUESTS_PER_RETRY = 16;
 
   private final LiveWindow window;
