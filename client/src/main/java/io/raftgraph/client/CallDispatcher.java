@@ -160,10 +160,12 @@ final class CallDispatcher {
       failCall(call, error);
       return;
     }
+    // The retry of a refused call often times out in the node's queue.
     topologySuspect |=
-        error.getCode() == ErrorCode.UNAVAILABLE
-            || error.getCode() == ErrorCode.NO_QUORUM
-            || error.getCode() == ErrorCode.OUTCOME_UNKNOWN;
+        !call.wasOverloaded()
+            && (error.getCode() == ErrorCode.UNAVAILABLE
+                || error.getCode() == ErrorCode.NO_QUORUM
+                || error.getCode() == ErrorCode.OUTCOME_UNKNOWN);
     long backoffMs = call.recordFailure(error, MonotonicClock.getTimeMs());
     if (backoffMs < 0 || closed) {
       failCall(call, call.getFinalError());

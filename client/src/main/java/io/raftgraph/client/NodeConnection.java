@@ -176,10 +176,11 @@ final class NodeConnection implements BatchStream.Listener {
     boolean unsentStalled = endStalledAttempts(unsentCalls, false, nowMs);
     boolean sentStalled = endStalledAttempts(sentCalls, true, nowMs);
     if (unsentStalled || sentStalled) {
-      tracker.refreshTopology();
-      if (!probing
-          && (!established || nowMs - receiveTimeMs >= STALL_THRESHOLD_MS)
-          && !mayBeUploading(nowMs)) {
+      boolean isSilent = !established || nowMs - receiveTimeMs >= STALL_THRESHOLD_MS;
+      // A node that answers other calls has probably queued these. Routing requests bypass its
+      // admission, so frequent ones would take the CPU that it lacks.
+      tracker.refreshTopologyIfOlder(isSilent ? 0 : STALL_THRESHOLD_MS, nowMs);
+      if (isSilent && !probing && !mayBeUploading(nowMs)) {
         probeNode();
       }
     }

@@ -53,6 +53,7 @@ final class TopologyTracker {
   private volatile long clusterTimeOffsetMs = UNKNOWN_OFFSET;
 
   private long updateTimeMs;
+  private long searchStartMs = Long.MIN_VALUE;
   private long nextPollMs = Long.MIN_VALUE;
   private long nextReconnectMs = Long.MIN_VALUE;
   private @Nullable ErrorDetail searchError;
@@ -95,9 +96,17 @@ final class TopologyTracker {
     }
   }
 
+  /** Refreshes the table unless a refresh has started within {@code minAgeMs}. */
+  void refreshTopologyIfOlder(long minAgeMs, long nowMs) {
+    if (nowMs - minAgeMs >= searchStartMs) {
+      refreshTopology();
+    }
+  }
+
   /** Fetches the table from a random responsive node. Concurrent callers share one search. */
   CompletableFuture<String> refreshTopology() {
     if (search.isDone()) {
+      searchStartMs = MonotonicClock.getTimeMs();
       List<String> addresses = listAddresses();
       Collections.shuffle(addresses);
       search = new Search(addresses, false).askNextNode();

@@ -203,6 +203,27 @@ class ClientRoutingTest {
   }
 
   @Test
+  void writeThatAResponsiveNodeQueuesCausesFewRoutingRequestsAndStillFindsTheNewLeader() {
+    CompletableFuture<WriteResponse> response = sendUnansweredWrite();
+    FakeNode node = nodes.getNode(1);
+    node.responder = call -> call.hasWrite() ? null : node.createSuccess(call);
+
+    long endNs = System.nanoTime() + Duration.ofSeconds(2).toNanos();
+    while (System.nanoTime() < endNs) {
+      client.get(VERTEX);
+    }
+    nodes.setLeader(0, 3);
+
+    assertThat(response.join().getResults(0).getVersion()).isEqualTo(3);
+    // About 10 are expected. One for each check of the stalled calls would be 170.
+    assertThat(
+            IntStream.rangeClosed(1, 3)
+                .map(id -> nodes.getNode(id).routingRequestCount.get())
+                .sum())
+        .isLessThan(100);
+  }
+
+  @Test
   void avoidsAPausedNodeUntilItResumes() {
     client.get(VERTEX);
 

@@ -55,6 +55,7 @@ final class FakeNode implements ServerInterceptor {
   /** Returns null to leave a call unanswered. */
   volatile Function<BatchCall, BatchResult.Builder> responder = this::createSuccess;
 
+  final AtomicInteger routingRequestCount = new AtomicInteger();
   final AtomicInteger stallRefusalCount = new AtomicInteger();
   volatile boolean paused;
   volatile String requiredAuthorization;
@@ -153,6 +154,7 @@ final class FakeNode implements ServerInterceptor {
   private final class Cluster extends ClusterServiceGrpc.ClusterServiceImplBase {
     @Override
     public void getRouting(RoutingRequest request, StreamObserver<RoutingResponse> responses) {
+      routingRequestCount.incrementAndGet();
       if (!paused) {
         responses.onNext(routing.get());
         responses.onCompleted();
