@@ -31,4 +31,4 @@ the pattern and the match still finds nothing, the statement fails with a transi
 | `MERGE (a)-[:e]-(b)` against `MERGE (b)-[:e]-(a)` | The TCK requires the written direction, and the two edges have different deciding vertices |
 | A commit with `allow_partial` has written a path's node but not yet its edge | That looks like a path whose edge was deleted |
 
-`ConcurrentWriteTest` pins the first two. The key is an unsalted hash, so whoever reads it can test a guess of the original properties.
+`ConcurrentWriteTest` pins all three. The key is an unsalted hash, so whoever reads it can test a guess of the original properties.

@@ -7,6 +7,7 @@ import io.raftgraph.cypher.error.ErrorKind;
 import io.raftgraph.cypher.graph.Graph;
 import io.raftgraph.cypher.graph.Page;
 import io.raftgraph.cypher.transaction.Transaction;
+import io.raftgraph.protocol.v1.WriteRequest;
 import io.raftgraph.testing.cypher.fake.ClusterStore;
 import io.raftgraph.testing.cypher.fake.TestDatabase;
 import io.raftgraph.testing.simulation.BlockingCluster;
@@ -169,6 +170,24 @@ class ConcurrentWriteTest {
     first.commit(TestDatabase.createBudget());
 
     assertThat(store.getAllVertices()).hasSize(2);
+  }
+
+  /** An expected failure: the node of the first commit is written, but not yet its edge. */
+  @Test
+  void mergeBesideAHalfWrittenPathCreatesASecondNode() {
+    String text = "MATCH (a:n {key: 'a'}) MERGE (a)-[:e]->(:m {x: 1})";
+    partial.run(ENDPOINTS);
+    AtomicInteger writeCount = new AtomicInteger();
+    store.api.setBeforeBatch(
+        requests -> {
+          if (requests.getFirst() instanceof WriteRequest && writeCount.incrementAndGet() == 2) {
+            partial.run(text);
+          }
+        });
+
+    partial.run(text);
+
+    assertThat(database.queryText("MATCH (m:m) RETURN count(m)")).isEqualTo("[[2]]");
   }
 
   private void checkInterleavings(String setup, String text) {
