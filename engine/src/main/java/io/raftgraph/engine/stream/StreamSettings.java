@@ -30,7 +30,7 @@ public final class StreamSettings {
       Setting.ofSize(
           "stream.history.rate",
           "128MiB",
-          "The bytes per second that all streams of a node may read from segments and snapshots.");
+          "The bytes per second that all streams of a node may read from segments, and separately from snapshots.");
   public static final Setting<Long> CATCH_UP_RATE =
       Setting.ofSize(
           "stream.catch_up.rate",

@@ -127,7 +127,7 @@ final class ChangeFetch implements HistoryReader.Read {
   private void requestHistory(WireWriter output) {
     if (scanner.getNextIndex() >= segments.getFirstIndex()) {
       hasQueued = true;
-      service.getHistory().submitRead(this);
+      service.getHistory().submitLogRead(this);
     } else if (scanner.getSequence() + 1 == replica.getState().getNextSequence()) {
       // The entries that this replica replaced by a snapshot hold no change after the position.
       scanner.skipTo(replica.getAppliedIndex() + 1);

@@ -12,9 +12,9 @@ import io.raftgraph.protocol.v1.ErrorCode;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs one loop's reads of segments and snapshots in the background, one at a time and within the
- * loop's share of {@code stream.history.rate}. A subscription has at most one read queued, so the
- * queue's order is a round robin. Readers of the tail cache never wait here.
+ * Runs one loop's reads of segments and of snapshots in the background, each kind one at a time and
+ * within the loop's share of {@code stream.history.rate}. A subscription has at most one read
+ * queued, so a queue's order is a round robin. Readers of the tail cache never wait here.
  */
 public final class HistoryReader {
   /** One queued read. */
@@ -44,31 +44,60 @@ public final class HistoryReader {
 
   private final EngineLoop loop;
   private final Counter readBytes;
-  private final BackgroundQueue queue;
+  private final long loopRate;
+  private final BackgroundQueue logQueue;
+  private final BackgroundQueue snapshotQueue;
 
   public HistoryReader(EngineLoop loop, BackgroundScheduler scheduler) {
     this.loop = loop;
     this.readBytes = loop.getMeterRegistry().counter("raftgraph.stream.history.bytes");
-    long nodeRate = loop.getSettings().get(StreamSettings.HISTORY_RATE);
-    this.queue =
-        scheduler.createSerialQueue(
-            Priority.CATCH_UP, nodeRate / loop.getNode().getConfig().loopCount());
+    loopRate =
+        Math.max(
+            1,
+            loop.getSettings().get(StreamSettings.HISTORY_RATE)
+                / loop.getNode().getConfig().loopCount());
+    logQueue = scheduler.createSerialQueue(Priority.CATCH_UP, loopRate);
+    snapshotQueue = scheduler.createSerialQueue(Priority.CATCH_UP, loopRate);
   }
 
   /** Throws {@link RaftGraphException} if the queue is full. */
-  void submitRead(Read read) {
+  void submitLogRead(Read read) {
+    submitRead(logQueue, read);
+  }
+
+  /** Throws {@link RaftGraphException} if the queue is full. */
+  void submitSnapshotRead(Read read) {
+    double share = (double) logQueue.getRate() / loopRate;
+    snapshotQueue.setRate(
+        computeSnapshotRate(loopRate, share, 1 + snapshotQueue.getWaitingCount()));
+    submitRead(snapshotQueue, read);
+  }
+
+  /** Counts {@code byteCount} against the rate of the log's reads. */
+  void chargeBytes(long byteCount) {
+    logQueue.chargeBytes(byteCount);
+  }
+
+  /**
+   * Returns the base rate of the snapshot queue, which multiplies it by {@code share} once more.
+   * Rows cost far more CPU per byte than the log, and need not gain on the writes, so they yield
+   * further to live requests. The rate still serves {@code readerCount} readers within their
+   * timeouts. See journal/bad-days.md.
+   */
+  static long computeSnapshotRate(long loopRate, double share, int readerCount) {
+    double minRate = (double) readerCount * MIN_READ_BYTES * ROUNDS_PER_SECOND / share;
+    return (long) Math.min((double) loopRate, Math.max(minRate, loopRate * share * share));
+  }
+
+  private void submitRead(BackgroundQueue queue, Read read) {
     if (queue.getWaitingCount() >= MAX_QUEUE_LENGTH) {
       throw new RaftGraphException(
           ErrorCode.OVERLOADED, "too many streams are reading history on this node; retry later");
     }
-    queue.submitTask(loop, 0, () -> startRead(read));
+    queue.submitTask(loop, 0, () -> startRead(queue, read));
   }
 
-  void chargeBytes(long byteCount) {
-    queue.chargeBytes(byteCount);
-  }
-
-  private void startRead(Read read) {
+  private void startRead(BackgroundQueue queue, Read read) {
     if (read.tryContinueFromCache()) {
       queue.finishTask(loop);
       return;
@@ -78,13 +107,14 @@ public final class HistoryReader {
     loop.runInBackground(
         Platform.Pool.IO,
         () -> read.readBytes(maxBytes),
-        byteCount -> finishRead(read, byteCount, null),
-        failure -> finishRead(read, 0, failure));
+        byteCount -> finishRead(queue, read, byteCount, null),
+        failure -> finishRead(queue, read, 0, failure));
   }
 
-  private void finishRead(Read read, int byteCount, @Nullable Exception failure) {
+  private void finishRead(
+      BackgroundQueue queue, Read read, int byteCount, @Nullable Exception failure) {
     readBytes.increment(byteCount);
-    chargeBytes(read.isChargedByUse() ? 0 : byteCount);
+    queue.chargeBytes(read.isChargedByUse() ? 0 : byteCount);
     read.onDone(failure);
     queue.finishTask(loop);
   }

@@ -115,7 +115,7 @@ final class SnapshotFetch implements HistoryReader.Read {
       if (!request.options().isProbe()) {
         views.getReads().recordRead(replica.getShard(), SnapshotPin.getId(request.position()));
       }
-      history.submitRead(
+      history.submitSnapshotRead(
           new SnapshotFetch(
               replica.getLoop(), caller, request, view, () -> views.discardView(replica, view)));
     } else {
