@@ -3,6 +3,7 @@ package io.raftgraph.server;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.io.IOException;
 import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.lang.management.ManagementFactory;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -34,7 +35,14 @@ final class HeapWarmUp {
    */
   private static final double SOFT_LIMIT_FRACTION = 0.75;
 
-  private static final long STEP_BYTES = 512 << 10;
+  private static final long MAPPING_BYTES = 2 << 20;
+  private static final long LOAD_BYTES = 32 << 10;
+
+  /**
+   * A step holds the CPU of a loop. It is limited by time, because a page fault is many times
+   * slower if the hypervisor must allocate the page too. See journal/catch-up-latency.md.
+   */
+  private static final long STEP_DURATION_NS = TimeUnit.MICROSECONDS.toNanos(300);
 
   /**
    * The thread pauses for this multiple of each step's time. It has no low priority, because it
@@ -89,13 +97,21 @@ final class HeapWarmUp {
 
   private static void touchPages(long targetBytes, LongConsumer onProgress) throws IOException {
     try (FileChannel heap = FileChannel.open(findHeapFile())) {
-      for (long offset = 0; offset + STEP_BYTES <= targetBytes; offset += STEP_BYTES) {
-        long startNs = System.nanoTime();
+      long stepStartNs = System.nanoTime();
+      for (long offset = 0; offset + MAPPING_BYTES <= targetBytes; offset += MAPPING_BYTES) {
         try (Arena arena = Arena.ofConfined()) {
-          heap.map(FileChannel.MapMode.READ_ONLY, offset, STEP_BYTES, arena).load();
+          MemorySegment mapping =
+              heap.map(FileChannel.MapMode.READ_ONLY, offset, MAPPING_BYTES, arena);
+          for (long position = 0; position < MAPPING_BYTES; position += LOAD_BYTES) {
+            mapping.asSlice(position, LOAD_BYTES).load();
+            long stepNs = System.nanoTime() - stepStartNs;
+            if (stepNs >= STEP_DURATION_NS) {
+              LockSupport.parkNanos(PAUSE_FACTOR * stepNs);
+              stepStartNs = System.nanoTime();
+            }
+          }
         }
-        onProgress.accept(offset + STEP_BYTES);
-        LockSupport.parkNanos(PAUSE_FACTOR * (System.nanoTime() - startNs));
+        onProgress.accept(offset + MAPPING_BYTES);
       }
     }
   }
