@@ -46,6 +46,16 @@ import org.slf4j.LoggerFactory;
 final class ServerPlatform implements Platform {
   private static final Logger LOG = LoggerFactory.getLogger(ServerPlatform.class);
   private static final int MIN_POOL_THREADS = 4;
+
+  /**
+   * Short, because a yield forfeits the rest of the slice. Longer than that of a loop, which a
+   * waking task would otherwise preempt.
+   */
+  private static final long MAINTENANCE_TIME_SLICE_US = 1000;
+
+  /** Busier loops leave too little idle time for a task that yields to them. */
+  private static final double MAX_YIELD_UTILIZATION = 0.85;
+
   private static final long WARM_UP_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /**
@@ -100,6 +110,9 @@ final class ServerPlatform implements Platform {
                   factory.newThread(
                       () -> {
                         ThreadScheduling.unbind();
+                        if (pool == Pool.MAINTENANCE) {
+                          ThreadScheduling.setTimeSliceKeepingPriority(MAINTENANCE_TIME_SLICE_US);
+                        }
                         worker.run();
                       })));
     }
@@ -242,6 +255,14 @@ final class ServerPlatform implements Platform {
   @Override
   public void pauseBackgroundTask(long durationNs) {
     LockSupport.parkNanos(durationNs);
+  }
+
+  @Override
+  @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on it.
+  public void yieldBackgroundTask() {
+    if (isBusy() && getUtilization() < MAX_YIELD_UTILIZATION) {
+      Thread.yield();
+    }
   }
 
   @Override

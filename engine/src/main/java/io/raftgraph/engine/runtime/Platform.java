@@ -87,6 +87,13 @@ public interface Platform {
   /** Pauses the calling background task, to throttle it. */
   void pauseBackgroundTask(long durationNs);
 
+  /**
+   * Gives the CPU of the calling {@link Pool#MAINTENANCE} task to a loop that waits for it. A loop
+   * that the task has preempted otherwise waits until the kernel's next tick. Only latency depends
+   * on this; see journal/catch-up-latency.md.
+   */
+  default void yieldBackgroundTask() {}
+
   /** Stops the node as a crash would, after a failure that it must not continue from. */
   void halt(Throwable cause);
 }

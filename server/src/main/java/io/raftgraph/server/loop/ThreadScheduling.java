@@ -113,6 +113,15 @@ public final class ThreadScheduling {
     }
   }
 
+  /** Like {@link #setTimeSlice}, but the calling thread keeps its own nice value. */
+  public static void setTimeSliceKeepingPriority(long sliceUs) {
+    ThreadStat process = ThreadStat.read((int) ProcessHandle.current().pid());
+    ThreadStat thread = ThreadStat.read(ThreadStat.readOwnThreadId());
+    if (process != null && thread != null) {
+      trySetAttributes(sliceUs, process.nice() - thread.nice());
+    }
+  }
+
   private static boolean trySetAttributes(long sliceUs, int niceDecrement) {
     Long systemCall = SCHED_SETATTR_NUMBERS.get(SYSTEM);
     ThreadStat process = ThreadStat.read((int) ProcessHandle.current().pid());

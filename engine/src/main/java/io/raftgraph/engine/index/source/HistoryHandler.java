@@ -106,7 +106,9 @@ public final class HistoryHandler {
     } else {
       SegmentLog log = replica.getLog();
       IndexLayout requested = compileLayout(request.layout());
-      read.run(() -> pages.readEntries(log, requested, request.index(), appliedIndex), () -> {});
+      Runnable yieldCpu =
+          request.isUrgent() ? () -> {} : loop.getNode().getPlatform()::yieldBackgroundTask;
+      read.run(() -> pages.readEntries(log, requested, request.index(), appliedIndex, yieldCpu), () -> {});
     }
   }
 

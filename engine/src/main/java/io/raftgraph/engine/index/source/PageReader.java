@@ -27,6 +27,9 @@ final class PageReader {
   /** Bounds the log that is read for a page, in page sizes, if the layout omits most of it. */
   private static final int MAX_READ_FACTOR = 4;
 
+  /** Takes about 0.1 ms to project. */
+  private static final int YIELD_INTERVAL_BYTES = 32 << 10;
+
   /** {@code readBytes} is its cost. */
   record Page(WireWriter content, long readBytes) {}
 
@@ -36,8 +39,12 @@ final class PageReader {
     this.pageBytes = pageBytes;
   }
 
-  /** Returns the reply to a {@link LogRequest}, or throws {@link LogRequest#NEEDS_SNAPSHOT}. */
-  Page readEntries(SegmentLog log, IndexLayout layout, long previousIndex, long lastIndex) {
+  /**
+   * Returns the reply to a {@link LogRequest}, or throws {@link LogRequest#NEEDS_SNAPSHOT}. Runs
+   * {@code yieldCpu} after each {@link #YIELD_INTERVAL_BYTES} of entries.
+   */
+  Page readEntries(
+      SegmentLog log, IndexLayout layout, long previousIndex, long lastIndex, Runnable yieldCpu) {
     LogPosition start = log.getStart();
     List<LogEntry> entries = log.readEntries(previousIndex + 1, lastIndex, pageBytes);
     List<LogEntry> previous =
@@ -53,6 +60,7 @@ final class PageReader {
         previousIndex, previous.isEmpty() ? start.term() : previous.getFirst().term(), run);
     ProjectedChanges changes = new ProjectedChanges();
     long readBytes = 0;
+    long nextYieldBytes = YIELD_INTERVAL_BYTES;
     long nextIndex = previousIndex + 1;
     // Each page costs the index a round trip, so it is filled by the size of what the layout keeps.
     while (!entries.isEmpty()) {
@@ -63,6 +71,10 @@ final class PageReader {
             changes,
             run);
         readBytes += entry.payload().length;
+        if (readBytes >= nextYieldBytes) {
+          nextYieldBytes = readBytes + YIELD_INTERVAL_BYTES;
+          yieldCpu.run();
+        }
       }
       nextIndex = entries.getLast().index() + 1;
       boolean isFull =
