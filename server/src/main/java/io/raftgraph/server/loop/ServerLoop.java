@@ -37,7 +37,6 @@ public final class ServerLoop extends FastThreadLocalThread {
   private final int loopCount;
 
   private final Pacer pacer;
-  private final PreemptionTimer preemptionTimer;
   private final ManualIoEventLoop ioLoop;
   private final ArrayDeque<Runnable> afterInputTasks = new ArrayDeque<>();
   private final ArrayDeque<Runnable> afterCycleTasks = new ArrayDeque<>();
@@ -67,7 +66,6 @@ public final class ServerLoop extends FastThreadLocalThread {
     this.loopCount = loopCount;
     this.pacer = pacer;
     this.index = index;
-    this.preemptionTimer = new PreemptionTimer("preemption-" + index);
 
     this.ioLoop =
         new ManualIoEventLoop(this, Sockets.createIoHandlerFactory()) {
@@ -215,7 +213,7 @@ public final class ServerLoop extends FastThreadLocalThread {
 
   @Override
   public void run() {
-    try (preemptionTimer) {
+    try {
       runCycles();
     } finally {
       FastThreadLocal.removeAll();
@@ -224,15 +222,12 @@ public final class ServerLoop extends FastThreadLocalThread {
 
   private void runCycles() {
     kernelThreadId = ThreadStat.readOwnThreadId();
-    if (ThreadScheduling.bindToOneOf(index, loopCount)) {
-      preemptionTimer.start();
-    }
+    ThreadScheduling.bindToOneOf(index, loopCount);
     ThreadScheduling.setTimeSlice(TIME_SLICE_US);
     long delayNs = 0;
     while (!ioLoop.isTerminated()) {
       long startNs = System.nanoTime();
       isBusy = pacer.isBusy(startNs);
-      preemptionTimer.setEnabled(isBusy);
       ioLoop.run(delayNs <= 1 || isBusy ? NON_BLOCKING : delayNs);
       delayNs = runCycle(startNs);
       if (isBusy) {

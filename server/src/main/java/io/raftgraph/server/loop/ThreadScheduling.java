@@ -75,17 +75,15 @@ public final class ThreadScheduling {
 
   /**
    * Binds the calling thread to its allowed CPU number {@code index}, if exactly {@code cpuCount}
-   * CPUs are allowed, and returns whether that is so.
+   * CPUs are allowed.
    */
-  static boolean bindToOneOf(int index, int cpuCount) {
+  static void bindToOneOf(int index, int cpuCount) {
     BitSet allowedCpus = getCpus(CALLING_THREAD);
-    if (allowedCpus.cardinality() != cpuCount || index >= cpuCount) {
-      return false;
+    if (allowedCpus.cardinality() == cpuCount && index < cpuCount) {
+      BitSet cpu = new BitSet();
+      cpu.set(allowedCpus.stream().toArray()[index]);
+      callWithMask("sched_setaffinity", CALLING_THREAD, cpu);
     }
-    BitSet cpu = new BitSet();
-    cpu.set(allowedCpus.stream().toArray()[index]);
-    callWithMask("sched_setaffinity", CALLING_THREAD, cpu);
-    return true;
   }
 
   /**
