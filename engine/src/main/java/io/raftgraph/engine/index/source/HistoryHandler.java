@@ -108,7 +108,9 @@ public final class HistoryHandler {
       IndexLayout requested = compileLayout(request.layout());
       Runnable yieldCpu =
           request.isUrgent() ? () -> {} : loop.getNode().getPlatform()::yieldBackgroundTask;
-      read.run(() -> pages.readEntries(log, requested, request.index(), appliedIndex, yieldCpu), () -> {});
+      read.run(
+          () -> pages.readEntries(log, requested, request.index(), appliedIndex, yieldCpu),
+          () -> {});
     }
   }
 
