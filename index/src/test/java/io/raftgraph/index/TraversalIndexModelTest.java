@@ -8,6 +8,7 @@ import io.raftgraph.graph.store.GraphStore;
 import io.raftgraph.graph.store.PropertyReader;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.index.Element.Identity;
+import io.raftgraph.index.checkpoint.CheckpointLoader;
 import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.storage.simulation.SimulatedFileSystem;
 import java.util.ArrayList;
@@ -143,11 +144,21 @@ final class TraversalIndexModelTest {
           oldPart.publish(0, null);
           oldPart.maintain(1000);
         });
+    abortLoad(shard, files);
     parts.set(shard, index.createPart(shard));
     CheckpointFiles.loadPart(parts.get(shard), files, null);
     dropPart(oldPart);
     laterEntries.forEach(parts.get(shard)::applyEntry);
     parts.get(shard).publish(0, null);
+  }
+
+  /** The other parts use the same vertices, so an excess release changes what they return. */
+  private void abortLoad(int shard, SimulatedFileSystem files) {
+    PartWriter aborted = index.createPart(shard);
+    try (CheckpointLoader loader = new CheckpointLoader(files, CheckpointFiles.PATH)) {
+      var _ = loader.loadItems(aborted, random.nextInt(1 << random.nextInt(10)));
+    }
+    dropPart(aborted);
   }
 
   private void rebuildFromGraph(int shard) {

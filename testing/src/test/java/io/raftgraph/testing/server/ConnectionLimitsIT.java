@@ -31,6 +31,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -71,7 +73,8 @@ class ConnectionLimitsIT {
   void idleConnectionsLeaveDescriptorsAndDoNotBlockNewClients() throws IOException {
     List<Socket> sockets = new ArrayList<>();
     try {
-      for (String address : List.of(node.grpcAddress(), node.peerAddress(), node.httpAddress())) {
+      for (String address :
+          List.of(node.grpcAddress(), node.peerAddress(), node.httpAddress(), node.boltAddress())) {
         for (int count = 0; count < DESCRIPTOR_LIMIT; count++) {
           sockets.add(openSocket(address));
         }
@@ -86,9 +89,12 @@ class ConnectionLimitsIT {
           .ignoreExceptions()
           .until(() -> cluster.sendPost(1, "/v1/write", write).statusCode() == 200);
       cluster.runCommand("verify").requireSuccess();
-      assertThat(Files.readString(cluster.getLauncher().getLogFile(1)))
-          .containsPattern(node.grpcAddress() + " has reached its limit of \\d+ connections")
-          .doesNotContain("Too many open files");
+      String log = Files.readString(cluster.getLauncher().getLogFile(1));
+      assertThat(log).doesNotContain("Too many open files");
+      // A quarter of what the node's open files leave. Those are at most half of the limit.
+      assertThat(findLoggedLimit(log, node.grpcAddress()))
+          .isGreaterThanOrEqualTo(DESCRIPTOR_LIMIT / 8)
+          .isLessThan(DESCRIPTOR_LIMIT / 4);
     } finally {
       for (Socket socket : sockets) {
         socket.close();
@@ -263,5 +269,13 @@ class ConnectionLimitsIT {
     socket.connect(HostPort.parse(address).resolve());
     socket.setSoTimeout((int) TestCluster.TIMEOUT.toMillis());
     return socket;
+  }
+
+  private static int findLoggedLimit(String log, String address) {
+    Matcher matcher =
+        Pattern.compile(Pattern.quote(address) + " has reached its limit of (\\d+) connections")
+            .matcher(log);
+    assertThat(matcher.find()).as("a warning of the limit of %s in %s", address, log).isTrue();
+    return Integer.parseInt(matcher.group(1));
   }
 }
