@@ -52,7 +52,7 @@ Cells are the percentage of writes over 25 ms during the catch-up, without and w
 | **Yield after each 32 KiB of an index build's log pages** | Second runs: 3.9 and 1.2; 4.7 and 1.5. First runs: 45.2 and 34.0; 19.1 and 22.0 | Yes |
 | **Steps of 0.3 ms in the heap warm-up**, instead of 512 KiB, which took about 3 ms | 42.1 and 37.1, in one run. Before the kill, 3.6 and 2.4, and p50 fell from 14.5 to 13.8 ms | Yes |
 | A thread on each loop's CPU wakes every 1 ms | 10.6 and 7.3; 23.0 and 13.5. Beside the yields, 22.0 and 20.0; 1.5 and 0.9. It adds up to 0.5 ms to p50 at other times | No |
-| The same every 0.5 ms | 10.6 and 11.2; 23.0 and 20.2. It adds about 1 ms to p50, and used 0.2 cores per node. On an Intel guest the C program had predicted 0.04 | No |
+| The same every 0.5 ms (`b0679583`) | 10.6 and 11.2; 23.0 and 20.2. It adds about 1 ms to p50, and used 0.2 cores per node. On an Intel guest the C program had predicted 0.04 | No |
 | That, with cycles of 0.3 ms; of 0.45 ms | 11.2 became 12.8 and 18.8, and 20.2 became 26.2 and 32.5. With a rack down, 0.3 ms cut p50 by 1.5 ms | No |
 | That, with unpaced WAL syncs | 11.2 and 27.2; 20.2 and 36.4 | No |
 | Polls every 0.4 ms instead of 0.2 | 22.0 and 11.2; 1.5 and 2.3. It adds 0.3 to 1 ms to p50 at other times | No |

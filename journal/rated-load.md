@@ -73,7 +73,7 @@ A profile of a survivor in a short run shows 0.14 more cores in the maintenance 
 | Guess | Result |
 |---|---|
 | Repair sends too fast, because its least rate is four times the write rate | With twice the write rate, the catch-up took 34 s and the writes were as late. That run was on a slower, contended host. Two repair tests failed with it. Not kept |
-| Background threads hold a loop's core for a scheduler tick of 4 ms. These nodes lack the privilege for `SCHED_IDLE`, and have only a nice value of 8 | Open, and the next thing to test. Seconds with other background work also have a write p99 over 30 ms. A comparison with a nice value of 19 ran on an overloaded machine, and showed nothing |
+| Background threads hold a loop's core for a scheduler tick of 4 ms. These nodes lack the privilege for `SCHED_IDLE`, and have only a nice value of 8 | [One of the causes](catch-up-latency.md). Seconds with other background work also have a write p99 over 30 ms. A comparison with a nice value of 19 ran on an overloaded machine, and showed nothing |
 
 ## Bad days
 
