@@ -23,6 +23,7 @@ public final class MetadataStore {
   private final EngineLoop loop;
   private final List<Runnable> listeners = new ArrayList<>();
   private MetadataImage image;
+  private boolean isDurable = true;
   private Map<String, byte[]> configuredValues = Map.of();
 
   MetadataStore(EngineLoop loop, MetadataImage image) {
@@ -47,6 +48,11 @@ public final class MetadataStore {
     return image.version() > 0;
   }
 
+  /** Returns false after a failure to store the cache, which a restart would then roll back. */
+  public boolean isDurable() {
+    return isDurable;
+  }
+
   /** Returns the {@link MetadataImage#version} of the cache. */
   public long getVersion() {
     return image.version();
@@ -63,7 +69,7 @@ public final class MetadataStore {
     return configuredValues;
   }
 
-  /** Runs {@code listener} on this loop after each change of the cache. */
+  /** Runs {@code listener} on this loop after each change of the cache or of {@link #isDurable}. */
   public void addListener(Runnable listener) {
     listeners.add(listener);
   }
@@ -89,7 +95,8 @@ public final class MetadataStore {
         onFailure);
   }
 
-  void update(MetadataImage newImage) {
+  void update(MetadataImage newImage, boolean isDurable) {
+    this.isDurable = isDurable;
     image = newImage;
     loop.getTopology().updateMap(newImage.clusterMap());
     listeners.forEach(Runnable::run);

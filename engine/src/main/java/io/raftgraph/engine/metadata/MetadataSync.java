@@ -56,6 +56,7 @@ final class MetadataSync {
   private int announcingNode;
   private boolean isUpdating;
   private boolean isStoring;
+  private boolean isImageDurable = true;
   private int storeCheckCount;
 
   MetadataSync(
@@ -81,7 +82,10 @@ final class MetadataSync {
         | replica.getAppliedIndex();
   }
 
-  /** Runs {@code onStall} once for each image that the disk has not stored within seconds. */
+  /**
+   * Runs {@code onStall} once for each image that the disk has not stored within seconds, and
+   * retries a failed store.
+   */
   void monitorStores(Runnable onStall) {
     // A node without replicas writes no WAL.
     loop.getNode()
@@ -92,6 +96,10 @@ final class MetadataSync {
         () -> {
           if (isStoring && ++storeCheckCount == STALLED_STORE_CHECK_COUNT) {
             onStall.run();
+          }
+          if (!isImageDurable && !isUpdating) {
+            isUpdating = true;
+            storeImage(image);
           }
         });
   }
@@ -252,16 +260,18 @@ final class MetadataSync {
         Executors.callable(
             () -> newImage.store(loop.getNode().getPlatform().getFileSystem(), loop.getNodeId()),
             newImage),
-        this::publish,
+        _ -> publish(newImage, true),
         failure -> {
           isStoring = false;
-          LOG.warn("Cannot store the metadata cache: {}", failure.getMessage());
+          if (isImageDurable) {
+            LOG.warn("Cannot store the metadata cache: {}", failure.getMessage());
+          }
           if (assignsNewReplica(newImage.clusterMap())
               || RecoveryPlans.getPlanId(newImage.clusterMap())
                   != RecoveryPlans.getPlanId(image.clusterMap())) {
             isUpdating = false;
           } else {
-            publish(newImage);
+            publish(newImage, false);
           }
         });
   }
@@ -279,10 +289,12 @@ final class MetadataSync {
     return false;
   }
 
-  private void publish(MetadataImage newImage) {
+  private void publish(MetadataImage newImage, boolean isDurable) {
+    isImageDurable = isDurable;
     isStoring = false;
     image = newImage;
-    loop.getNode().broadcast(target -> storesByLoop.get(target.getIndex()).update(newImage));
+    loop.getNode()
+        .broadcast(target -> storesByLoop.get(target.getIndex()).update(newImage, isDurable));
     isUpdating = false;
     fetchIfOutdated();
   }

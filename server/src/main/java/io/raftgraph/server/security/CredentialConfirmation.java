@@ -22,8 +22,9 @@ import java.util.concurrent.atomic.AtomicInteger;
  * Renews a node's {@link CredentialLease} when a majority of all nodes, or the metadata group, has
  * the same credentials. A revocation is acknowledged only once both have it, so a node that has
  * missed it gets no further renewal. A node with a {@link CacheLossMarker} counts in no majority,
- * not even its own: it may have refilled its cache from a node that missed a revocation. Runs on
- * the control loop.
+ * not even its own: it may have refilled its cache from a node that missed a revocation. Nor does a
+ * node that has failed to store its credentials, because a restart would lose them. Runs on the
+ * control loop.
  */
 final class CredentialConfirmation {
   private static final long CHECK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -37,6 +38,9 @@ final class CredentialConfirmation {
 
   /** 0 until the cache is loaded. */
   private long digest;
+
+  /** The digest of the credentials that a restart would load. */
+  private long durableDigest;
 
   private long majorityDigest;
   private long lastPollNs;
@@ -56,7 +60,10 @@ final class CredentialConfirmation {
     loop.getCalls()
         .register(
             MessageType.GET_CREDENTIAL_DIGEST,
-            (caller, _) -> caller.reply().writeLong(lossMarker.isSet() ? 0 : digest));
+            (caller, _) ->
+                caller
+                    .reply()
+                    .writeLong(lossMarker.isSet() || durableDigest != digest ? 0 : digest));
     if (authenticator.isEnabled()) {
       loop.scheduleRepeating(CHECK_INTERVAL_NS, this::confirmCredentials);
     }
@@ -65,6 +72,9 @@ final class CredentialConfirmation {
   /** Must run after the authenticator has received each change of the cache. */
   void updateDigest() {
     digest = computeDigest(metadata.list(SystemKeys.CREDENTIAL_PREFIX));
+    if (metadata.isDurable()) {
+      durableDigest = digest;
+    }
   }
 
   /** Returns whether a majority of the nodes has cached {@code credential}. Thread-safe. */

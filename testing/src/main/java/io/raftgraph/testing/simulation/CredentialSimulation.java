@@ -2,12 +2,13 @@ package io.raftgraph.testing.simulation;
 
 import com.google.common.collect.Sets;
 import com.google.protobuf.Message;
-import io.raftgraph.engine.metadata.MetadataStore;
 import io.raftgraph.engine.runtime.Topology;
+import io.raftgraph.engine.wire.SystemKeys;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.AccessRole;
 import io.raftgraph.protocol.v1.CreateCredentialRequest;
 import io.raftgraph.protocol.v1.CreateCredentialResponse;
+import io.raftgraph.protocol.v1.Credential;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.NodeInfo;
 import io.raftgraph.protocol.v1.RevokeCredentialRequest;
@@ -22,6 +23,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -62,12 +64,17 @@ final class CredentialSimulation {
 
   private final List<Revocation> revocations = new ArrayList<>();
   private final Map<Integer, Long> exemptionEndsNsByNode = new HashMap<>();
-  private final Map<Integer, MetadataStore> cachesByNode = new HashMap<>();
+
+  /** The tokens for which a revocation was sent. */
+  private final Set<Token> revokedTokens = new HashSet<>();
+
+  /** Those of {@code revokedTokens} whose revocation a node lacked after an undetected rollback. */
+  private final Set<Token> exemptTokens = new HashSet<>();
+
   private final List<Runnable> partitionUndos = new ArrayList<>();
   private int nameCount;
   private int secretCount;
   private int pendingRevocationCount;
-  private boolean hasUndetectedRollback;
   private boolean isHealed;
 
   private CredentialSimulation(long seed, Coverage coverage) {
@@ -103,14 +110,24 @@ final class CredentialSimulation {
         authenticator,
         scheduler.getNowNs() == 0,
         () -> "secret-" + ++secretCount);
-    MetadataStore cache = process.getEngine().getMetadataStore(process.getLoops().getFirst());
-    MetadataStore previousCache = cachesByNode.put(process.machine.nodeId, cache);
     DiskState diskState = process.getEngine().getStorage().getDiskState();
-    hasUndetectedRollback |=
-        previousCache != null
-            && cache.isLoaded()
-            && cache.getVersion() < previousCache.getVersion()
-            && (diskState == DiskState.CURRENT || diskState == DiskState.UNCONFIRMED);
+    if (!revokedTokens.isEmpty()
+        && cluster.confirmations.hasUndetectedRollback(process.machine)
+        && (diskState == DiskState.CURRENT || diskState == DiskState.UNCONFIRMED)) {
+      Set<String> revokedNames =
+          process
+              .getEngine()
+              .getMetadataStore(process.getLoops().getFirst())
+              .list(SystemKeys.CREDENTIAL_PREFIX)
+              .values()
+              .stream()
+              .map(value -> ClientConnection.parseMessage(Credential.parser(), value.bytes()))
+              .filter(Credential::getRevoked)
+              .map(Credential::getName)
+              .collect(Collectors.toSet());
+      exemptTokens.addAll(
+          Sets.filter(revokedTokens, token -> !revokedNames.contains(token.name())));
+    }
   }
 
   private void runAndCheck() {
@@ -129,7 +146,7 @@ final class CredentialSimulation {
     faults.awaitLongPauses();
     Convergence.awaitConvergence(cluster, new Clients(cluster), this::findUnmetConditions);
     Convergence.checkInternalErrors(cluster);
-    cluster.coverage.add("credentials.undetected_rollback", hasUndetectedRollback ? 1 : 0);
+    cluster.coverage.add("credentials.exempt_token", exemptTokens.size());
   }
 
   /** Replaces the partition that separates {@code previousSide} from the other nodes. */
@@ -185,6 +202,7 @@ final class CredentialSimulation {
     }
     if (validTokens.size() > OPERATOR_COUNT) {
       pendingRevocationCount++;
+      revokedTokens.add(validTokens.element());
       revokeToken(validTokens.remove());
       return;
     }
@@ -241,7 +259,7 @@ final class CredentialSimulation {
 
   /**
    * Exempts the limits in docs/operating/security.md: majorities of maps that differ in two nodes
-   * need not intersect, and a node cannot detect every return to an older cache.
+   * need not intersect, and a node cannot detect every restore of its disk.
    */
   private void checkAcceptance(SimulatedProcess process, Revocation revocation) {
     long nowNs = scheduler.getNowNs();
@@ -251,7 +269,7 @@ final class CredentialSimulation {
         > 1) {
       exemptionEndsNsByNode.put(nodeId, nowNs + CREDENTIAL_TIMEOUT.toNanos() + CHECK_INTERVAL_NS);
     }
-    if (!hasUndetectedRollback
+    if (!exemptTokens.contains(revocation.token())
         && ageNs > CREDENTIAL_TIMEOUT.toNanos()
         && nowNs > exemptionEndsNsByNode.getOrDefault(nodeId, 0L)) {
       throw new PromiseViolation(

@@ -1,0 +1,198 @@
+package io.raftgraph.testing.simulation;
+
+import static io.raftgraph.testing.simulation.Scheduler.MILLISECOND_NS;
+import static io.raftgraph.testing.simulation.Scheduler.SECOND_NS;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.Message;
+import io.raftgraph.engine.runtime.Topology;
+import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.v1.AccessRole;
+import io.raftgraph.protocol.v1.CreateCredentialRequest;
+import io.raftgraph.protocol.v1.CreateCredentialResponse;
+import io.raftgraph.protocol.v1.MembershipChange;
+import io.raftgraph.protocol.v1.RevokeCredentialRequest;
+import io.raftgraph.server.security.AccessTokens;
+import io.raftgraph.server.security.Authenticator;
+import io.raftgraph.server.security.CredentialLease;
+import io.raftgraph.server.security.CredentialStore;
+import io.raftgraph.storage.simulation.SimulatedFileSystem;
+import io.raftgraph.testing.ExpectedFailure;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Seven nodes, of which three are partitioned before a revocation. Its majority consists of the
+ * metadata group and {@code fourthMachine}.
+ */
+class RevocationPartitionTest {
+  private static final Duration CREDENTIAL_TIMEOUT = Duration.ofSeconds(2);
+  private static final String NAME = "service";
+  private static final String TOKEN = "secret";
+
+  private final Scheduler scheduler = new Scheduler(new SplittableRandom(1));
+  private final Map<Integer, Authenticator> authenticatorsByNode = new HashMap<>();
+  private final List<Runnable> partitionUndos = new ArrayList<>();
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(
+          scheduler,
+          new Profile(7, 1, 3, 0, 0, MILLISECOND_NS, MILLISECOND_NS, 0, List.of(), Map.of()),
+          new Coverage(),
+          (newCluster, nodes) -> {
+            newCluster.engineListener = this::installCredentialStore;
+            return newCluster.createDefaultMap(nodes);
+          });
+  private Machine metadataMachine;
+  private Machine fourthMachine;
+
+  /** The machines outside the metadata group, starting with {@code fourthMachine}. */
+  private List<Machine> otherMachines;
+
+  @BeforeEach
+  void createTokenAndPartitionThreeNodes() {
+    scheduler.runFor(3 * SECOND_NS);
+    Topology topology = cluster.findNewestTopology().orElseThrow();
+    List<Integer> members = topology.getReplicaNodes(topology.getMetadataShard());
+    metadataMachine = cluster.getMachine(members.getFirst());
+    otherMachines =
+        cluster.getMachines().stream().filter(other -> !members.contains(other.nodeId)).toList();
+    assertThat(otherMachines).hasSize(4);
+    fourthMachine = otherMachines.getFirst();
+    CompletableFuture<byte[]> response =
+        sendRequest(
+            CreateCredentialRequest.newBuilder()
+                .setName(NAME)
+                .addRoles(AccessRole.ROLE_READ)
+                .build());
+    assertThat(
+            BlockingCluster.parseResponse(response, CreateCredentialResponse.parser()).getToken())
+        .isEqualTo(TOKEN);
+    assertThat(listAcceptingNodes()).hasSize(7);
+    partitionMachines(otherMachines.subList(1, 4));
+  }
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void revocationIsNotAcknowledgedUntilAMajorityHasStoredIt() {
+    fourthMachine.disk.setCapacityBytes(fourthMachine.disk.getUsedBytes());
+    assertThat(revokeToken()).isCompletedExceptionally();
+
+    fourthMachine.disk.setCapacityBytes(SimulatedFileSystem.DEFAULT_CAPACITY_BYTES);
+    assertThat(revokeToken()).isCompleted();
+
+    cluster.crashNode(fourthMachine, 0);
+    assertFourOtherNodesRefuseToken();
+  }
+
+  @Test
+  void nodeThatFailedToStoreARevocationStoresItWithoutAnotherChange() {
+    fourthMachine.disk.setCapacityBytes(fourthMachine.disk.getUsedBytes());
+    var _ = revokeToken();
+    partitionUndos.add(cluster.network.isolateMachine(fourthMachine));
+    fourthMachine.disk.setCapacityBytes(SimulatedFileSystem.DEFAULT_CAPACITY_BYTES);
+    scheduler.runFor(2 * SECOND_NS);
+
+    cluster.crashNode(fourthMachine, 0);
+    assertFourOtherNodesRefuseToken();
+  }
+
+  @Test
+  @ExpectedFailure("a disk that is restored across a reboot confirms a revoked token")
+  void restoredAndRebootedNodeDoesNotConfirmARevokedToken() {
+    SimulatedFileSystem.Image backup = fourthMachine.disk.captureImage();
+    revokeToken().join();
+
+    cluster.cutPower(fourthMachine, 0);
+    fourthMachine.disk.restoreImage(backup);
+    assertFourOtherNodesRefuseToken();
+  }
+
+  @Test
+  @ExpectedFailure("nodes that have missed two membership changes confirm a revoked token")
+  void majorityOfAnOutdatedMapDoesNotConfirmARevokedToken() {
+    partitionMachines(otherMachines);
+    for (int count = 0; count < 2; count++) {
+      MembershipChange change =
+          MembershipChange.newBuilder().setAddNode(cluster.addMachine()).build();
+      partitionMachines(otherMachines);
+      sendRequest(change).join();
+      scheduler.runFor(3 * SECOND_NS);
+    }
+    revokeToken().join();
+
+    assertFourOtherNodesRefuseToken();
+  }
+
+  private void assertFourOtherNodesRefuseToken() {
+    partitionMachines(otherMachines);
+    scheduler.runFor(3 * CREDENTIAL_TIMEOUT.toNanos());
+    assertThat(listAcceptingNodes()).isEmpty();
+  }
+
+  private void installCredentialStore(SimulatedProcess process) {
+    Authenticator authenticator =
+        new Authenticator(
+            Optional.of(AccessTokens.hashToken("root-token")),
+            new CredentialLease(CREDENTIAL_TIMEOUT, process::getMonotonicTimeNs),
+            false);
+    authenticatorsByNode.put(process.machine.nodeId, authenticator);
+    CredentialStore.install(
+        process.getEngine(), authenticator, scheduler.getNowNs() == 0, () -> TOKEN);
+  }
+
+  /** Replaces the current partition. */
+  private void partitionMachines(List<Machine> side) {
+    partitionUndos.forEach(Runnable::run);
+    partitionUndos.clear();
+    for (Machine machine : side) {
+      for (Machine other : cluster.getMachines()) {
+        if (!side.contains(other)) {
+          partitionUndos.add(cluster.network.cutLink(machine.nodeId, other.nodeId));
+          partitionUndos.add(cluster.network.cutLink(other.nodeId, machine.nodeId));
+        }
+      }
+    }
+  }
+
+  private CompletableFuture<byte[]> revokeToken() {
+    return sendRequest(RevokeCredentialRequest.newBuilder().setName(NAME).build());
+  }
+
+  /** Returns a completed future. */
+  private CompletableFuture<byte[]> sendRequest(Message request) {
+    CompletableFuture<byte[]> response = BlockingCluster.send(metadataMachine, request, false);
+    if (!scheduler.runUntil(response::isDone, 60 * SECOND_NS)) {
+      throw new IllegalStateException("no response to " + request);
+    }
+    return response;
+  }
+
+  private List<Integer> listAcceptingNodes() {
+    return authenticatorsByNode.keySet().stream().filter(this::acceptsToken).toList();
+  }
+
+  private boolean acceptsToken(int nodeId) {
+    try {
+      return requireNonNull(authenticatorsByNode.get(nodeId))
+              .authenticate("Bearer " + TOKEN, false)
+              .findRefusal(AccessRole.ROLE_READ)
+          == null;
+    } catch (RaftGraphException _) {
+      return false;
+    }
+  }
+}
