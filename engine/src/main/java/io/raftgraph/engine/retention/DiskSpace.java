@@ -12,6 +12,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,6 +35,7 @@ public final class DiskSpace {
   private volatile boolean isFull;
   private volatile boolean isExhausted;
   private volatile LongPredicate isBackfillPaused = _ -> false;
+  private volatile LongSupplier pendingRepairBytes = () -> 0;
 
   /** Confined to the control loop. */
   private boolean isSampling;
@@ -94,12 +96,21 @@ public final class DiskSpace {
 
   /** Like {@link #getSpareBytes}, but not sampled. Blocks. */
   public long measureSpareBytes() {
-    return Math.max(0, measureBytesAboveReserves(1));
+    return Math.max(0, fileSystem.getFreeBytes() - getReserveBytes());
   }
 
-  /** Returns the free space less {@code reserveCount} reserves, which may be negative. Blocks. */
+  /**
+   * Returns the free space less {@code reserveCount} reserves and the bytes that the repairs of the
+   * suspended replicas need. It may be negative. Blocks.
+   */
   public long measureBytesAboveReserves(int reserveCount) {
-    return fileSystem.getFreeBytes() - reserveCount * getReserveBytes();
+    return fileSystem.getFreeBytes()
+        - reserveCount * getReserveBytes()
+        - pendingRepairBytes.getAsLong();
+  }
+
+  void setPendingRepairSource(LongSupplier pendingRepairBytes) {
+    this.pendingRepairBytes = pendingRepairBytes;
   }
 
   /** Sets the size of the largest snapshot that a replica of {@code loop} would write now. */

@@ -24,6 +24,7 @@ final class Suspensions {
   Suspensions(MeterRegistry registry, DiskSpace disk, MemoryUsage memory) {
     this.disk = disk;
     this.memory = memory;
+    disk.setPendingRepairSource(this::sumDiskGrowthBytes);
     registry.gauge("raftgraph.replicas.suspended", suspensionsByShard, Map::size);
     registry.gauge("raftgraph.replicas.refusing.puts", this, Suspensions::countRefusingReplicas);
   }
@@ -43,6 +44,12 @@ final class Suspensions {
 
   private int countRefusingReplicas() {
     return disk.isFull() || memory.isExceeded() ? openShards.size() - suspensionsByShard.size() : 0;
+  }
+
+  private long sumDiskGrowthBytes() {
+    return suspensionsByShard.values().stream()
+        .mapToLong(suspension -> suspension.growth().diskBytes())
+        .sum();
   }
 
   /** Adds {@code shard}, or updates its {@code growth} and keeps its start time. */

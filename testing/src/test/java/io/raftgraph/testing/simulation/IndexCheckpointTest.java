@@ -56,12 +56,43 @@ class IndexCheckpointTest {
   }
 
   @Test
+  void checkpointsLeaveTheSpaceThatSuspendedReplicasNeed() {
+    long reserveBytes = 4 << 20;
+    try (BlockingCluster cluster =
+        new BlockingCluster(1, Map.of("node.traversal_index", "true", "disk.reserve", "4MiB"))) {
+      var _ =
+          cluster.call(
+              ApplySchemaRequest.newBuilder().setSchema(IndexedCluster.SCHEMA).build(),
+              ApplySchemaResponse.parser());
+      SimulatedFileSystem disk = cluster.cluster.getMachine(3).disk;
+      long foreignBytes = disk.getFreeBytes() - reserveBytes * 3 / 4;
+      disk.setForeignBytes(foreignBytes);
+      cluster.runUntil(() -> countSuspendedReplicas(cluster, 3) == SHARD_COUNT);
+      cluster.runFor(Duration.ofSeconds(3));
+      // The replicas miss about 15 MiB, and the checkpoints would have the same size.
+      for (int index = 0; index < 150; index++) {
+        putWriter(cluster, VertexId.newBuilder(VERTEX).setKey("a" + index).build(), 100 << 10);
+      }
+      cluster.runFor(Duration.ofSeconds(3));
+
+      // Each step alone is too small for the replicas.
+      for (int step = 1; step <= 6; step++) {
+        disk.setForeignBytes(foreignBytes - step * reserveBytes);
+        cluster.runFor(Duration.ofSeconds(3));
+      }
+
+      assertThat(countSuspendedReplicas(cluster, 3)).isZero();
+    }
+  }
+
+  @Test
   void checkpointIsReplacedWithoutSpaceForTwoCopies() {
     try (IndexedCluster indexed =
         new IndexedCluster(Map.of("disk.reserve", "64MiB", "index.checkpoint.interval", "20s"))) {
       // About 6 MiB in each part.
       for (int index = 0; index < 60 * SHARD_COUNT; index++) {
-        putWriter(indexed, VertexId.newBuilder(VERTEX).setKey("a" + index).build(), 100 << 10);
+        putWriter(
+            indexed.cluster, VertexId.newBuilder(VERTEX).setKey("a" + index).build(), 100 << 10);
       }
       indexed.applySchema(IndexedCluster.SCHEMA);
       indexed.cluster.runUntil(() -> indexed.getCount("checkpoint.writes") == SHARD_COUNT);
@@ -90,7 +121,8 @@ class IndexCheckpointTest {
     try (IndexedCluster indexed = new IndexedCluster(settings)) {
       // The snapshot must be larger than the log, which the index would otherwise not replay.
       for (int index = 0; index < 10 * SHARD_COUNT; index++) {
-        putWriter(indexed, VertexId.newBuilder(VERTEX).setKey("a" + index).build(), 50 << 10);
+        putWriter(
+            indexed.cluster, VertexId.newBuilder(VERTEX).setKey("a" + index).build(), 50 << 10);
       }
       indexed.applySchema(IndexedCluster.SCHEMA);
       overwriteVertex(indexed, 400);
@@ -119,19 +151,25 @@ class IndexCheckpointTest {
 
   private void overwriteVertex(IndexedCluster indexed, long writeCount) {
     for (int count = 0; count < writeCount; count++) {
-      putWriter(indexed, VERTEX, 1 << 10);
+      putWriter(indexed.cluster, VERTEX, 1 << 10);
       indexed.cluster.runFor(Duration.ofMillis(200));
     }
   }
 
   /** The value is random, so that it does not compress. */
-  private void putWriter(IndexedCluster indexed, VertexId vertex, int length) {
+  private void putWriter(BlockingCluster cluster, VertexId vertex, int length) {
     String writer = new String(random.ints(length, '!', '~').toArray(), 0, length);
-    indexed.cluster.write(List.of(Mutations.putVertex(vertex, Map.of("writer", writer))));
+    cluster.write(List.of(Mutations.putVertex(vertex, Map.of("writer", writer))));
   }
 
   private static long getFloorIndex(IndexedCluster indexed) {
     return RetentionFloor.read(indexed.cluster.getReplica(1, 0).getState()).index();
+  }
+
+  private static long countSuspendedReplicas(BlockingCluster cluster, int nodeId) {
+    return IntStream.range(0, SHARD_COUNT)
+        .filter(shard -> cluster.getReplica(nodeId, shard).getRaft().isSuspendedForCapacity())
+        .count();
   }
 
   private static void setFreeBytes(SimulatedFileSystem disk, long freeBytes) {
