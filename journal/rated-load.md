@@ -74,21 +74,3 @@ A profile of a survivor in a short run shows 0.14 more cores in the maintenance 
 |---|---|
 | Repair sends too fast, because its least rate is four times the write rate | With twice the write rate, the catch-up took 34 s and the writes were as late. That run was on a slower, contended host. Two repair tests failed with it. Not kept |
 | Background threads hold a loop's core for a scheduler tick of 4 ms. These nodes lack the privilege for `SCHED_IDLE`, and have only a nice value of 8 | [One of the causes](catch-up-latency.md). Seconds with other background work also have a write p99 over 30 ms. A comparison with a nice value of 19 ran on an overloaded machine, and showed nothing |
-
-## Bad days
-
-Single short runs. The first three rows are `0d4a1750` on `box`. The others are `7bf7208e` on six nodes of one core, on a machine that other jobs loaded.
-
-| Scenario, payments/s | Steal | Result | Target |
-|---|--:|---|---|
-| `cpu-steal`, 20,000 | 0.6% | No election, one late check, no failure, and normal a second later. Write p99 was 67 ms, because each of a write's hops waits out a stolen slice | Met for checks, **missed** for writes |
-| `snapshot`, 25,000 | 4.7% | A ratio of 1.12, but the host's pauses dominated both p99s. Write p50 rose from 12.4 to 15.2 ms | Not shown |
-| `overload`, 20,000 and 60,000 | 24.3% | No election; 58,100 checks and 59,500 writes a second succeeded, hardly any in time; normal 3 s later | **Missed** on that host; see also [admission](admission.md#only-the-loops-own-cpu-may-reduce-the-window) |
-| `index-loss`, 5,000 | 0.4% | No failure; 16 late checks during it, and write p99 22 ms. The run had 99.87% timely checks, with the other late ones after the node's restart | **Missed**, not traced |
-| `import`, 5,000 | 0.0% | A ratio of 1.81: write p99 rose from 12 to 22 ms | **Missed**, not traced |
-| `snapshot`, 5,000 | 0.0% | A ratio of 1.38, against a disturbed baseline. Write p50 rose from 5 to 15 ms | Not shown |
-| `add-nodes`, 2,000 | 0.0% | A ratio of 404, and 1,387 failed requests. A payment cost four times its usual CPU | **Missed**, not traced |
-| `index-build` at 2,000 and 5,000; `add-nodes` at 5,000 | 0.1% at most | Overloaded before the disturbance. The benchmark called that a pass, and now fails it | Not shown |
-| `bench reconnect`, 1,500 and 5,000 | | Ratios of 0.45 and 1.45 against disturbed baselines; consumers resumed after 2.1 and 1.6 s | Not shown |
-
-`slow-node` still [misses](traversal-index.md) in the first seconds of a fault, and was not run again.
