@@ -31,4 +31,12 @@ the pattern and the match still finds nothing, the statement fails with a transi
 | `MERGE (a)-[:e]-(b)` against `MERGE (b)-[:e]-(a)` | The TCK requires the written direction, and the two edges have different deciding vertices |
 | A commit with `allow_partial` has written a path's node but not yet its edge | That looks like a path whose edge was deleted |
 
-`ConcurrentWriteTest` pins all three. The key is an unsalted hash, so whoever reads it can test a guess of the original properties.
+`ConcurrentWriteTest` pins all three. Two rules for the undirected race were considered, and neither was built:
+
+| Rule | Why not |
+|---|---|
+| Create the edge from the smaller vertex id | It would pass the TCK's "Use outgoing direction when unspecified" only by exempting new nodes, and reverse half of all other such edges. It would also change the deciding vertex, and so refuse statements that are atomic today |
+| A condition that the reverse edge is absent | The source's shard has only the in half of that edge, which arrives after its commit. Both conditions would hold |
+
+The key is an unsalted hash, so whoever reads it can test a guess of the original properties, also after their erasure. A shorter hash
+still identifies a phone number, and a salt would be a new cluster secret that restores must keep. The manual names the limit.

@@ -6,6 +6,7 @@ import com.dynatrace.hash4j.hashing.HashStream128;
 import com.dynatrace.hash4j.hashing.HashValue128;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.raftgraph.cypher.graph.DataMapping;
+import io.raftgraph.cypher.semantic.Term;
 import io.raftgraph.cypher.semantic.Update;
 import io.raftgraph.cypher.transaction.GraphReader;
 import io.raftgraph.cypher.transaction.StorableValues;
@@ -15,6 +16,7 @@ import io.raftgraph.cypher.value.EdgeId;
 import io.raftgraph.cypher.value.Values;
 import io.raftgraph.cypher.value.VertexId;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
@@ -35,8 +37,13 @@ import org.jspecify.annotations.Nullable;
  * only on which keys are taken, so a later merge chooses the same key or reads its occupant.
  */
 final class MergeKeys {
-  /** The vertices of a pattern precede its edges. */
-  record Element(Update create, Evaluator properties) {}
+  /**
+   * The vertices of a pattern precede its edges.
+   *
+   * @param readsNewElement whether {@code properties} has its final value only once the preceding
+   *     elements exist
+   */
+  record Element(Update create, Evaluator properties, boolean readsNewElement) {}
 
   private final Object[] slots;
   private final GraphReader reader;
@@ -55,6 +62,7 @@ final class MergeKeys {
     for (Element element : elements) {
       Object value = element.properties().evaluateOrNull(slots, execution);
       execution.getBudget().countOperand(value);
+      unmatchedCount += element.readsNewElement() ? 1 : 0;
       properties.add(value instanceof Map<?, ?> ? Values.asMap(value) : Map.of());
     }
     for (int index = 0; index < elements.size(); index++) {
@@ -68,14 +76,23 @@ final class MergeKeys {
 
   static List<Element> compileElements(List<Update> creation, TermCompiler terms) {
     List<Element> elements = new ArrayList<>();
+    BitSet newSlots = new BitSet();
     for (Update update : creation) {
       if (update instanceof Update.CreateVertex create) {
-        elements.add(new Element(create, terms.compile(create.properties())));
+        elements.add(compileElement(create, create.properties(), newSlots, terms));
+        newSlots.set(create.slot());
       } else if (update instanceof Update.CreateEdge create) {
-        elements.add(new Element(create, terms.compile(create.properties())));
+        elements.add(compileElement(create, create.properties(), newSlots, terms));
+        newSlots.set(create.slot());
       }
     }
     return elements;
+  }
+
+  private static Element compileElement(
+      Update create, Term properties, BitSet newSlots, TermCompiler terms) {
+    return new Element(
+        create, terms.compile(properties), properties.getInputSlots().intersects(newSlots));
   }
 
   /** Returns a key that was free for the element in {@code slot}, if one was looked up. */
@@ -90,7 +107,7 @@ final class MergeKeys {
     return hasTakenKey;
   }
 
-  /** Returns whether the elements that have the keys form the whole pattern. */
+  /** Returns whether the elements that have the keys are known to form the whole pattern. */
   boolean hasFoundPattern() {
     return unmatchedCount == 0;
   }
@@ -119,8 +136,10 @@ final class MergeKeys {
       key = givenKey;
       isFree = !isTaken.test(key);
     } else {
-      HashValue128 hash =
-          hashElement(create.label(), expected).putLong(hashPattern(elements, properties)).get();
+      // An edge creates a vertex without properties unconditionally, so two different paths with
+      // the same key would share that vertex instead of conflicting.
+      long patternHash = hashPattern(elements, properties, expected.isEmpty());
+      HashValue128 hash = hashElement(create.label(), expected).putLong(patternHash).get();
       key = searchFreeKey(index -> deriveKey(hash, index), isTaken);
       freeKeysBySlot.put(create.slot(), key);
     }
@@ -226,24 +245,35 @@ final class MergeKeys {
         + index;
   }
 
-  /** Separates the vertices of different paths. The sum ignores the direction of writing. */
-  private long hashPattern(List<Element> elements, List<Map<String, Object>> properties) {
-    Set<Integer> newSlots = new HashSet<>();
+  /**
+   * Separates the vertices of different paths. The sum ignores the end at which a path is written.
+   * Unless {@code isDirected}, the directions of its edges are ignored too.
+   */
+  private long hashPattern(
+      List<Element> elements, List<Map<String, Object>> properties, boolean isDirected) {
+    Map<Integer, Long> hashesBySlot = new HashMap<>();
     long sum = 0;
     for (int index = 0; index < elements.size(); index++) {
       if (elements.get(index).create() instanceof Update.CreateVertex create) {
-        newSlots.add(create.slot());
-        sum += hashElement(create.label(), properties.get(index)).getAsLong();
+        hashesBySlot.put(
+            create.slot(), hashElement(create.label(), properties.get(index)).getAsLong());
       } else if (elements.get(index).create() instanceof Update.CreateEdge create) {
-        sum += hashElement(create.label(), properties.get(index)).getAsLong();
-        for (int slot : new int[] {create.sourceSlot(), create.targetSlot()}) {
-          if (!newSlots.contains(slot) && slots[slot] instanceof VertexId bound) {
-            sum += hashElement(bound.label(), Map.of(DataMapping.KEY, bound.key())).getAsLong();
-          }
-        }
+        long sourceHash = hashesBySlot.computeIfAbsent(create.sourceSlot(), this::hashBoundVertex);
+        long targetHash = hashesBySlot.computeIfAbsent(create.targetSlot(), this::hashBoundVertex);
+        sum +=
+            hashElement(create.label(), properties.get(index))
+                .putLong(sourceHash + targetHash)
+                .putLong(isDirected ? sourceHash : 0)
+                .getAsLong();
       }
     }
     return sum;
+  }
+
+  private long hashBoundVertex(int slot) {
+    return slots[slot] instanceof VertexId bound
+        ? hashElement(bound.label(), Map.of(DataMapping.KEY, bound.key())).getAsLong()
+        : 0;
   }
 
   /** Values that are equal in Cypher, such as 1 and 1.0, have the same hash. */

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Runs a statement twice: the second run commits before each native request of the first in turn.
@@ -145,6 +146,67 @@ class ConcurrentWriteTest {
 
     assertThat(store.getAllVertices()).hasSize(3);
     assertThat(store.getAllEdges()).hasSize(3);
+  }
+
+  /** A merged node without properties is created by its edge, so no condition protects its key. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "(a)-[:e]->(:m) | (a)<-[:e]-(:m)",
+        "(a)-[:e]->(:m)-[:e]->(b) | (b)-[:e]->(:m)-[:e]->(a)",
+        "(a)<-[:e]-(:m)-[:f]->(b) | (a)<-[:f]-(:m)-[:e]->(b)"
+      })
+  void mergesOfDifferentPathsDoNotShareANode(String firstPattern, String secondPattern) {
+    partial.run(ENDPOINTS);
+    Transaction first = database.begin(true);
+    database.query(first, ENDPOINTS + "MERGE " + firstPattern);
+    partial.run(ENDPOINTS + "MERGE " + secondPattern);
+    first.commit(TestDatabase.createBudget());
+
+    assertThat(database.queryText("MATCH (m:m) RETURN count(m)")).isEqualTo("[[2]]");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "(a)-[:e]->(:m)-[:f]->(b) | (b)<-[:f]-(:m)<-[:e]-(a)",
+        "(a)-[:e]-(:m {x: 1}) | (:m {x: 1})-[:e]-(a)"
+      })
+  void mergesOfOnePathFromOppositeEndsConflict(String firstPattern, String secondPattern) {
+    partial.run(ENDPOINTS);
+    Transaction first = database.begin(true);
+    database.query(first, ENDPOINTS + "MERGE " + firstPattern);
+    partial.run(ENDPOINTS + "MERGE " + secondPattern);
+
+    assertThat(TestDatabase.catchError(() -> first.commit(TestDatabase.createBudget())).getKind())
+        .isEqualTo(ErrorKind.WRITE_CONFLICT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(a:m {x: 1})-[:e]->(changed:m {x: a.x})",
+        "(a:m {x: 1})-[:e]->(changed:m {x: coalesce(a.x, 9)})",
+        "(a:m {x: 1})-[changed:e {x: a.x}]->(:k)"
+      })
+  void mergeWithAPropertyOfAnEarlierElementIgnoresAChangedMatch(String pattern) {
+    partial.run("MERGE " + pattern + " SET changed.x = 9");
+
+    partial.run("MERGE " + pattern);
+
+    assertThat(store.getAllEdges()).hasSize(2);
+  }
+
+  @Test
+  void valuesWithTheSameTextAreMergedSeparately() {
+    String text =
+        "UNWIND [1, 1.0, '1', [1], [1.0], ['1'], true, 'true', [], '', 0.0, -0.0, 0] AS x MERGE (:m {x: x})";
+    partial.run(text);
+    partial.run(text);
+
+    assertThat(store.getAllVertices()).hasSize(9);
   }
 
   /** An expected failure: the two edges are decided by different vertices. */
