@@ -101,7 +101,7 @@ Every figure below is from its entry, which has the machine, the load and the no
 | [cypher-front-end](cypher-front-end.md) | How does Cypher run, and batch its subqueries? | Blocking code for virtual threads; rows carry their outer row's index | Two hops take 2 calls instead of 11 |
 | [cypher-on-the-cluster](cypher-on-the-cluster.md) | How does Cypher read, commit, and yield to risk checks? | Probes with growing limits; commits in phases; long statements take turns on an eighth of the cores | With 12 runaways, check p99 5 to 9 ms instead of 45 to 61 |
 | [merge-without-key](merge-without-key.md) | How do concurrent `MERGE`s without a key create one element? | Keys derived from the pattern, searched by doubling and bisection | One more read per created node; three races remain |
-| [bolt](bolt.md) | Where does Bolt listen, and what does a check in Cypher cost? | No default port; one virtual thread per connection; one quorum round per statement | 2.3 times the native CPU and 3.0 times the checks of Neo4j, in single runs; both targets are missed |
+| [bolt](bolt.md) | Where does Bolt listen, and what does a check in Cypher cost? | No default port; one virtual thread per connection; one quorum round per statement | 2.7 to 2.9 times the native CPU, which misses the target, and 3.5 to 5.0 times the checks of Neo4j ([later runs](peers.md#release-040)) |
 
 ## The traversal index
 
@@ -182,7 +182,7 @@ Every figure below is from its entry, which has the machine, the load and the no
 | [roofline](roofline.md) | How far is the target load? | Keep only the attempts with a measured gain | A `production` payment costs about 480 µs, against a target of 200; packets and cycles are a third |
 | [time-breakdown](time-breakdown.md) | Where does the time go with 600M edges? | Into communication, so one node should answer a check | Not measured. Before the index, a payment cost 1,650 µs |
 | [operations](operations.md) | Is any operation slow through any interface? | No change; the command line's start is the largest gap | None |
-| [peers](peers.md) | How does it compare with PostgreSQL, SOFAJRaft and etcd? | Search each system's highest rate on one machine | On six cores: 2.4 times PostgreSQL (0.7 with `production`), and 1.4 times SOFAJRaft; both targets are missed |
+| [peers](peers.md) | How does it compare with PostgreSQL, SOFAJRaft and etcd? | Search each system's highest rate on one machine | On six cores: 2.1 to 2.7 times PostgreSQL (1.3 to 1.5 with `production`), and 1.1 to 1.8 times SOFAJRaft; all targets are missed |
 
 ## Tests and reviews
 

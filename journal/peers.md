@@ -1,5 +1,26 @@
 # Comparisons with other systems
 
+## Release 0.4.0
+
+[The report](reports/peers-0.4.0.md) has every run. The machine was busy, so a ratio divides by the peer's best search. PostgreSQL now gets a check as one statement.
+
+| Comparison on six cores | Peer | raftgraph | Target | Result |
+|---|--:|--:|---|---|
+| Standard payments/s, PostgreSQL | 5,416-6,572 | 13,693-17,527 | 6x | 2.1-2.7x: missed |
+| `production` payments/s, PostgreSQL | 3,819-5,421 | 7,302-8,000 with `index-paid` | 3x | 1.3-1.5x, and 1.9-2.1x against the preceding search: missed |
+| Vertex writes/s, SOFAJRaft with one group | 128,598-142,407 | 150,000-259,200 with `d9e65879` | 2x | 1.1-1.8x: missed |
+| Checks/s in Cypher, Neo4j | 598-642 | 2,245-3,206 | 5x | 3.5-5.0x: not shown |
+| CPU of a check in Cypher, against the native request, on nine cores | 575-712 µs | 1,695-1,949 µs | 2x | 2.7-2.9x: missed |
+
+Against PostgreSQL, write p99 ends raftgraph's searches. At 9,600 `production` payments/s it was 27 to 32 ms, while check p99.9 was 21 to 25 ms of an allowed 50. That was not profiled.
+Six cores also leave no room for dedicated index nodes.
+
+The profile of the Cypher check is flat. Statements and the start of their reads take half of the CPU, the rest of the loops a third, and the collector 6%. The largest single parts are
+memory accounting with 7%, vertex lookups with 5% and compiling index plans with 3%. The target needs 27 to 32% less, so no small change reaches it, and none was made.
+
+**Whether a cluster without an index got slower is not settled.** Against the adjacent run of 0.3.0, its CPU per payment was -1%, +8%, +1%, +13% and +13%, and its latency was better in two
+of those runs and worse in three. The runs of 0.3.0 at one rate differ by 17% among themselves. With an index, the same nodes used 393 and 401 µs, against 389 to 455 for 0.3.0.
+
 ## The standard variant's layout on `box`
 
 The standard variant's default was an index without `paid` on three of the six nodes with replicas. In short runs at 60,000 payments/s on a contended host, that layout
