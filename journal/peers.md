@@ -19,7 +19,7 @@ The profile of the Cypher check is flat. Statements and the start of their reads
 memory accounting with 7%, vertex lookups with 5% and compiling index plans with 3%. The target needs 27 to 32% less, so no small change reaches it, and none was made.
 
 **Whether a cluster without an index got slower is not settled.** Against the adjacent run of 0.3.0, its CPU per payment was -1%, +8%, +1%, +13% and +13%, and its latency was better in two
-of those runs and worse in three. The runs of 0.3.0 at one rate differ by 17% among themselves. With an index, the same nodes used 393 and 401 µs, against 389 to 455 for 0.3.0.
+of those runs and worse in three. The runs of 0.3.0 at one rate differ by 17% among themselves. With an index, the same nodes used 393 and 401 µs, against 388 to 455 for 0.3.0.
 
 ## The standard variant's layout on `box`
 

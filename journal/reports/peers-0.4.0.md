@@ -115,7 +115,7 @@ The tuning chose 32 connections per core and a `commit_delay` of 2,000 µs. Its 
 | 191973099 | 560; 642; 632 | 964; 1,670; 2,245 | 3.5 |
 | 1835912388 | 463; 567; 598 | 1,303; 2,443; 3,206 | 5.4 |
 
-raftgraph's rate still rose at 128 sessions. Two more runs gave no figure. In one, glibc aborted the generator ("unaligned tcache chunk") while Neo4j's driver closed, before raftgraph's side began.
+Neo4j's rate is half of its [earlier one](../bolt.md#against-neo4j) per core, for an unknown reason. raftgraph's rate still rose at 128 sessions. Two more runs gave no figure. In one, glibc aborted the generator ("unaligned tcache chunk") while Neo4j's driver closed, before raftgraph's side began.
 The other used `--server-home`, with which the nodes had no Bolt address.
 
 The whole script, with its installation, ran once on overloaded cores at scale 0.0005. Its ten queries gave equal records in 999 cases; in one ring search both sides timed out.
