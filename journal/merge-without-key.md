@@ -23,6 +23,19 @@ either that is free and the commits conflict, or it reads the new element and ma
 Matching again is not enough by itself, because the match may read an in half or a follower that lags. If the elements that the search has read form
 the pattern and the match still finds nothing, the statement fails with a transient error.
 
+## Cost
+
+Milliseconds per statement over HTTP, on one node with four shards and an index on the property. Each cell has the medians of three alternating runs on a
+shared machine. "Before" is `52da3a6d` and "after" is `c1996931`, so other changes lie between them.
+
+| `MERGE` | Before | After |
+|---|---|---|
+| Creates a node | 3.51, 4.69, 3.48 | 4.85, 4.08, 4.24 |
+| Matches a node | 1.32, 1.59, 1.25 | 1.39, 1.29, 1.34 |
+| Creates a node after 500 to 1,000 changed ones | 2.32, 2.21, 2.37 | 3.72, 3.43, 3.56 |
+| Creates an edge | 3.06, 3.11, 3.04 | 3.36, 2.81, 2.83 |
+| Creates 1,000 nodes with `IN TRANSACTIONS` | 925, 873, 899 | 1,069, 952, 1,115 |
+
 ## What remains
 
 | Race | Why |

@@ -63,7 +63,9 @@ final class Convergence {
 
   /**
    * Returns the time that the busiest source has needed for its bytes at half of {@code
-   * repair.rate}, which a lower priority gets. It is next to nothing unless that rate is the limit.
+   * repair.rate}, which a source reached at 64 KiB/s
+   * (journal/bugs/simulator-timeout-ignores-repair-rate.md). It is next to nothing unless that rate
+   * is the limit.
    */
   private static long computePacingDelayNs(
       SimulatedCluster cluster, Map<SimulatedProcess, Double> sentBytesBefore) {
