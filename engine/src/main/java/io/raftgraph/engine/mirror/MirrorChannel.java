@@ -24,6 +24,10 @@ import java.util.concurrent.TimeUnit;
  * Sends one outbox to its target shard, with a window of pipelined batches. After a gap or a
  * failure it restarts from the last acknowledged mirror.
  *
+ * <p>The bytes in flight have a window, which a failed call shrinks and each acknowledged byte
+ * grows. Otherwise all shards would send their backlogs again and again to a target that is
+ * returning from an outage; see journal/bugs/mirror-retries-flood-a-returning-shard.md.
+ *
  * <p>The target would skip or refuse new mirrors if its last one is from another history of this
  * shard. So the channel asks for that version before its first batch if the shard has one replica,
  * whose disk may be restored, and after a refusal.
@@ -31,6 +35,9 @@ import java.util.concurrent.TimeUnit;
 final class MirrorChannel {
   private static final int MAX_BATCHES_IN_FLIGHT = 16;
   private static final int BATCH_BYTES = 256 << 10;
+  private static final int MIN_WINDOW_BYTES = 1 << 10;
+  private static final int INITIAL_WINDOW_BYTES = 16 << 10;
+  private static final int MAX_WINDOW_BYTES = MAX_BATCHES_IN_FLIGHT * BATCH_BYTES;
   private static final long CALL_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(4);
   private static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
@@ -48,6 +55,7 @@ final class MirrorChannel {
   private OutboxPosition sent;
   private OutboxPosition acknowledged;
   private long acknowledgedIndex;
+  private long windowBytes = INITIAL_WINDOW_BYTES;
   private boolean isRetryScheduled;
   private boolean needsReceivedVersion;
   private boolean isQueryPending;
@@ -96,6 +104,7 @@ final class MirrorChannel {
   void sendBatches() {
     while (sent.version() < link.getTailVersion()
         && batches.size() < (foreignVersion == 0 ? MAX_BATCHES_IN_FLIGHT : 1)
+        && sent.offset() - acknowledged.offset() < windowBytes
         && !isRetryScheduled
         && !isQueryPending) {
       if (needsReceivedVersion) {
@@ -137,7 +146,9 @@ final class MirrorChannel {
     while (!batches.isEmpty() && batches.getFirst().end.version() <= batch.end.version()) {
       loop.getCalls().cancel(batches.removeFirst());
     }
-    sender.onAcknowledged(batch.end.offset() - acknowledged.offset());
+    long byteCount = batch.end.offset() - acknowledged.offset();
+    windowBytes = Math.min(windowBytes + byteCount, MAX_WINDOW_BYTES);
+    sender.onAcknowledged(byteCount);
     acknowledged = batch.end;
     foreignVersion = 0;
     unsavedDeletes.removeThrough(acknowledged);
@@ -181,6 +192,7 @@ final class MirrorChannel {
 
   private void scheduleRetry() {
     rewind();
+    windowBytes = MIN_WINDOW_BYTES;
     isRetryScheduled = true;
     loop.schedule(
         RETRY_DELAY_NS,
@@ -202,7 +214,8 @@ final class MirrorChannel {
 
   private final class Batch extends ShardCall {
     private final OutboxPosition start = sent;
-    private final OutboxPosition end = link.advancePosition(start, Long.MAX_VALUE, BATCH_BYTES);
+    private final OutboxPosition end =
+        link.advancePosition(start, Long.MAX_VALUE, Math.min(windowBytes, BATCH_BYTES));
 
     @Override
     protected void writeRequest(WireWriter output) {

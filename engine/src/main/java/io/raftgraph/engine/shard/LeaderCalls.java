@@ -4,12 +4,18 @@ import io.raftgraph.engine.runtime.Caller;
 import io.raftgraph.engine.shard.Replicas.ReplicaCallHandler;
 import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.storage.file.CorruptFileException;
 
 /** Handles calls that append to a shard's log. */
 public final class LeaderCalls {
   private static final int LARGE_ENTRY_BYTES = 256 << 10;
+
+  /** Callers repeat unanswered calls, so a leader that cannot commit would keep ever more. */
+  private static final int MAX_DEFERRED_BYTES = 32 << 20;
+
+  private static final int CALL_OVERHEAD_BYTES = 256;
 
   private LeaderCalls() {}
 
@@ -55,9 +61,26 @@ public final class LeaderCalls {
 
   private static void deferCall(
       ReplicaCallHandler handler, Replica replica, Caller caller, WireReader request) {
+    if (replica.deferredCallBytes >= MAX_DEFERRED_BYTES) {
+      caller.fail(
+          ErrorCode.OVERLOADED,
+          "shard %d commits too slowly: %d bytes of calls wait for its leader"
+              .formatted(replica.getShard(), replica.deferredCallBytes));
+      return;
+    }
+    int byteCount = request.remaining() + CALL_OVERHEAD_BYTES;
     WireReader copy = new WireReader(request.readRaw(request.remaining()));
+    replica.deferredCallBytes += byteCount;
     replica.awaitWritable(
-        Waiter.of(() -> runHandler(handler, replica, caller, copy), caller::redirect));
+        Waiter.of(
+            () -> {
+              replica.deferredCallBytes -= byteCount;
+              runHandler(handler, replica, caller, copy);
+            },
+            () -> {
+              replica.deferredCallBytes -= byteCount;
+              caller.redirect();
+            }));
   }
 
   private static void runHandler(

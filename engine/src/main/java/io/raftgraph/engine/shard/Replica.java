@@ -37,6 +37,9 @@ public final class Replica {
   private final WaiterQueue readWaiters = new WaiterQueue();
   private final WaiterQueue appliedWaiters = new WaiterQueue();
 
+  /** The size of the calls that {@link LeaderCalls} holds until this leader is writable. */
+  long deferredCallBytes;
+
   private final Runnable flushTask = this::flush;
   private final ReplicaViews views;
   private final PublishedLog publishedLog = new PublishedLog();

@@ -11,6 +11,7 @@ import io.raftgraph.client.Elements;
 import io.raftgraph.client.Mutations;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.ShardRouting;
+import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.FindPathsRequest;
 import io.raftgraph.protocol.v1.FindPathsResponse;
 import io.raftgraph.protocol.v1.Mutation;
@@ -26,7 +27,9 @@ import io.raftgraph.testing.simulation.IndexedCluster;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -158,6 +161,33 @@ final class IndexFallbackTest {
     assertThatThrownBy(() -> traverse(INDEX_NODE, TWO_HOPS + ", 'timeout_ms': 300"))
         .isInstanceOf(RaftGraphException.class);
     assertThat(indexed.getQueryCount("fallbacks", "reason", "lagging")).isEqualTo(1);
+  }
+
+  @Test
+  void laggingIndexSendsABoundedNumberOfReadsToTheShards() {
+    cluster.isolateNode(INDEX_NODE);
+    List<CompletableFuture<byte[]>> responses =
+        Stream.generate(() -> cluster.send(INDEX_NODE, parseTraversal(TWO_HOPS)))
+            .limit(500)
+            .toList();
+    cluster.runFor(Duration.ofMillis(400));
+
+    double fallbackCount = indexed.getQueryCount("fallbacks", "reason", "lagging");
+    assertThat(fallbackCount).isBetween(32.0, 128.0);
+    assertThat(responses)
+        .filteredOn(CompletableFuture::isCompletedExceptionally)
+        .hasSize(responses.size() - (int) fallbackCount)
+        .map(response -> ((RaftGraphException) response.exceptionNow()).getDetail().getCode())
+        .containsOnly(ErrorCode.OVERLOADED);
+
+    cluster.healNetwork();
+    cluster.runUntil(() -> responses.stream().allMatch(CompletableFuture::isDone));
+    indexed.awaitReady();
+    cluster.isolateNode(INDEX_NODE);
+    var _ = cluster.send(INDEX_NODE, parseTraversal(TWO_HOPS));
+    cluster.runFor(Duration.ofMillis(400));
+    assertThat(indexed.getQueryCount("fallbacks", "reason", "lagging"))
+        .isEqualTo(fallbackCount + 1);
   }
 
   @Test

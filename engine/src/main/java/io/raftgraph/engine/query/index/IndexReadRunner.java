@@ -24,6 +24,7 @@ import io.raftgraph.index.IndexReader;
 import io.raftgraph.index.TraversalIndex;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.compact.CompactMessage;
+import io.raftgraph.protocol.v1.ErrorCode;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -56,7 +57,9 @@ final class IndexReadRunner {
     public void run() {
       IndexReader reader = indexReads.acquireReader(coverage);
       if (reader == null) {
-        abort(FallbackReason.NOT_READY);
+        while (completedCount < reads.size()) {
+          fallBack(reads.get(completedCount++), FallbackReason.NOT_READY);
+        }
         return;
       }
       IndexSession current = getSession(reader, coverage.getIndex());
@@ -83,7 +86,9 @@ final class IndexReadRunner {
 
     @Override
     public void onAborted() {
-      abort(FallbackReason.LAGGING);
+      while (completedCount < reads.size()) {
+        fallBackOrRefuse(reads.get(completedCount++));
+      }
     }
 
     private void findStarts(BatchStarts starts) {
@@ -94,12 +99,6 @@ final class IndexReadRunner {
       }
       starts.findVertices();
     }
-
-    private void abort(FallbackReason reason) {
-      while (completedCount < reads.size()) {
-        fallBack(reads.get(completedCount++), reason);
-      }
-    }
   }
 
   private final QueryResources resources;
@@ -108,6 +107,7 @@ final class IndexReadRunner {
   private final IndexReadCounters counters;
   private final Supplier<CompiledSchema> schema;
   private final HubHints hubHints = new HubHints();
+  private final FallbackWindow laggingReads = new FallbackWindow();
   private final long maxCost;
 
   private @Nullable IndexSession session;
@@ -150,6 +150,19 @@ final class IndexReadRunner {
   void fallBack(PlannedRead read, FallbackReason reason) {
     countFallback(reason);
     runOnShards(read);
+  }
+
+  private void fallBackOrRefuse(PlannedRead read) {
+    if (laggingReads.isFull() && !(read.context() instanceof ForwardedRead)) {
+      read.context()
+          .fail(
+              ErrorCode.OVERLOADED,
+              "the traversal index lags behind a shard of this read, and too many such reads"
+                  + " already run on the shards");
+    } else {
+      countFallback(FallbackReason.LAGGING);
+      runOnShards(read, laggingReads.trackPlan(read));
+    }
   }
 
   void runOnShards(PlannedRead read) {
