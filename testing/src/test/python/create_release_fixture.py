@@ -36,6 +36,15 @@ SETTINGS = {
     "stream.snapshot.lease": CENTURY,
     "stream.snapshot.time.max": CENTURY,
     "security.allow_unconfirmed_recovery": "true",
+    "index.checkpoint.interval": "2s",
+}
+SCHEMA = {
+    "vertices": {"account": {"properties": {"risk": "double", "phase": "string"}, "indexes": ["phase"]}},
+    "edges": {"paid": {"properties": {"amount": "integer"}, "window_aggregates": ["amount"]}},
+    "traversal_index": {
+        "vertices": {"account": ["risk"]},
+        "edges": {"paid": {"directions": ["out", "in"], "properties": ["amount"], "whole_edges": True}},
+    },
 }
 ENVIRONMENT = os.environ | {"RAFTGRAPH_TOKEN": ROOT_TOKEN, "RAFTGRAPH_ADDRESS": f"127.0.0.1:{BASE_PORT}"}
 # An import's progress is valid only for the same path and modification time.
@@ -223,20 +232,48 @@ def is_verified():
 
 
 def override_shard(directory):
-    """Overrides shard 1 and the metadata group on a node that missed some edges, and waits for their repair."""
+    """Overrides all groups on a node that missed some edges, and waits until the emptied nodes have returned."""
     cluster_file = directory / "cluster.json"
     edges = [create_edge(900 + number, "repaired") for number in range(32)]
     write_mutations([{"put_edge": edge} for edge in edges[:16]])
-    time.sleep(2)
+    # A node stores its clock every 10 s. Without a stored time, TTLs pause for 10 minutes after the restart.
+    time.sleep(12)
     kill_nodes(cluster_file, [3])
     write_mutations([{"put_edge": edge} for edge in edges[16:]])
     kill_nodes(cluster_file, [1, 2])
     run_command("cluster", "start", f"--dir={directory}", "--node=3")
     survivor_address = f"--address=127.0.0.1:{BASE_PORT + 6}"
-    run_command("admin", "force-leader", survivor_address, f"--shard=1,{SHARD_COUNT}", "--node=3", "--accept-data-loss")
+    run_command("admin", "force-leader", survivor_address, "--accept-data-loss")
+    for node_id in (1, 2):
+        shutil.rmtree(directory / f"node-{node_id}/data")
     run_command("cluster", "start", f"--dir={directory}")
+    # The override has suspended the retention.
+    run_command("admin", "retention", "--reset")
     wait_until(is_verified)
     wait_until(lambda: "No problems" in run_command("status"))
+
+
+def apply_schema(directory):
+    schema_file = directory / "schema.json"
+    schema_file.write_text(json.dumps(SCHEMA))
+    run_command("schema", "apply", str(schema_file))
+    schema_file.unlink()
+
+
+def start_archive(directory):
+    """Archives the snapshots, so that all later writes become increments."""
+    status_command = [launcher, "backup", "status", f"--dir={directory}", "--max-lag=1m"]
+    with subprocess.Popen([launcher, "backup", f"--dir={directory}", "--follow"], env=ENVIRONMENT) as process:
+        try:
+            wait_until(lambda: subprocess.run(status_command, capture_output=True).returncode == 0)
+        finally:
+            process.terminate()
+
+
+def run_stream_command(resume_file):
+    return run_command(
+        "stream", "--from=latest", "--no-follow", "--acknowledge-on-read", f"--resume-file={resume_file}"
+    )
 
 
 def kill_nodes(cluster_file, node_ids):
@@ -269,7 +306,7 @@ def write_history(directory, resume_file):
     time.sleep(5)
     expected["snapshots"] = [pin_snapshot(shard) for shard in range(SHARD_COUNT)]
     expected["snapshot_group_rows"] = create_snapshot_group()
-    run_command("stream", "--from=latest", "--no-follow", f"--resume-file={resume_file}")
+    run_stream_command(resume_file)
     time.sleep(5)
     write_phase("after-checkpoint", 400, 11, expected)
 
@@ -277,13 +314,15 @@ def write_history(directory, resume_file):
         {"token": token, "changes": read_changes(shard, f"token={token}")} for shard, token in enumerate(tokens)
     ]
     resume_file_copy = shutil.copy(resume_file, directory / "resume-copy.json")
-    lines = run_command("stream", "--from=latest", "--no-follow", f"--resume-file={resume_file_copy}").splitlines()
+    lines = run_stream_command(resume_file_copy).splitlines()
     Path(resume_file_copy).unlink()
     expected["resume_file_changes"] = [line for line in map(json.loads, lines) if line["type"] == "change"]
     page = {"start": [HUB], "steps": [{"direction": "IN"}], "result": "EDGES", "page_size": 100}
     page["page_token"] = call_method("traverse", page)["next_page_token"]
     expected["page"] = record_call("traverse", page, "edges")
-    expected["reads"] = [record_call("list_edge_ttls", {}, "ttls")]
+    expected["reads"] = [record_call("list_edge_ttls", {}, "ttls"), record_call("get_schema", {}, "schema")]
+    indexed_read = {"start": [HUB], "steps": [{"direction": "IN", "labels": ["paid"]}], "result": "EDGES"}
+    expected["indexed_read"] = record_call("traverse", indexed_read, "edges")
     for vertex in [HUB, *ACCOUNTS]:
         expected["reads"].append(record_call("get", {"vertex": vertex}, "found", "properties", "version"))
         edges = {"start": [vertex], "steps": [{"direction": "BOTH"}], "result": "EDGES"}
@@ -309,6 +348,10 @@ def copy_killed_cluster(running_directory, output_directory, node_ids):
     for node in cluster["nodes"]:
         node.update(pid=0, data_directory=f"node-{node['id']}/data")
     cluster_file.write_text(json.dumps(cluster))
+    # The next start assigns a free port.
+    for config_file in output_directory.glob("node-*/*.yaml"):
+        lines = config_file.read_text().splitlines(keepends=True)
+        config_file.write_text("".join(line for line in lines if not line.startswith("bolt.")))
 
 
 def create_overridden_cluster(running_directory, directory):
@@ -337,14 +380,17 @@ def create_fixture(running_directory, directory):
         override_shard(running_directory)
         expected["import"] = interrupt_import(directory)
         expected["edge_import"] = interrupt_edge_import(directory)
+        apply_schema(running_directory)
+        start_archive(directory / "archive")
         expected |= write_history(running_directory, directory / "resume.json")
         copy_killed_cluster(running_directory, directory / "cluster", [1, 2])
 
         # A backup starts a checkpoint, so it follows the copy.
         run_command("cluster", "start", cluster_option)
-        expected["edge_count"] = json.loads(
-            run_command("backup", f"--dir={directory / 'backup'}", "--format=json")
-        )["edge_count"]
+        expected["edge_count"] = json.loads(run_command("backup", f"--dir={directory / 'backup'}", "--format=json"))[
+            "edge_count"
+        ]
+        run_command("backup", f"--dir={directory / 'archive'}")
         run_command("export", str(directory / "export.jsonl"))
         (directory / "expected.json").write_text(json.dumps(expected))
     finally:
@@ -352,7 +398,7 @@ def create_fixture(running_directory, directory):
 
     with zipfile.ZipFile(output_file, "w", zipfile.ZIP_DEFLATED, compresslevel=9) as archive:
         for file in sorted(directory.rglob("*")):
-            if file.name != "server.log":
+            if file.name != "server.log" and not file.name.endswith(".json.lock"):
                 archive.write(file, file.relative_to(directory))
 
 

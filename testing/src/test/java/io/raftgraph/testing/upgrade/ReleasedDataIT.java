@@ -43,7 +43,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * create_release_fixture.py} made the archive; see {@code docs/internals/upgrades.md}.
  */
 @ParameterizedClass
-@ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0"})
+@ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0"})
 class ReleasedDataIT {
   private static final String ROOT_TOKEN = "root-token-of-the-release-fixture";
   private static final ObjectMapper MAPPER = new ObjectMapper();
@@ -83,6 +83,9 @@ class ReleasedDataIT {
           expected.get("retries").forEach(call -> checkCall(call, Set.of()));
           expected.get("reads").forEach(call -> checkCall(call, Set.of()));
           checkCall(expected.get("page"), Set.of());
+          if (expected.has("indexed_read")) {
+            checkSchemaAndTraversalIndex();
+          }
           checkStreamsAndGroup();
           if (expected.has("resume_file_changes")) {
             checkResumeFile();
@@ -144,12 +147,27 @@ class ReleasedDataIT {
     try (TestCluster target = startEmptyCluster()) {
       target.runCommand("import", directory.resolve("export.jsonl").toString()).requireSuccess();
 
-      // An export has no TTL policies.
+      // An export of version 1 has no TTL policies.
+      boolean hasPolicies = release.compareTo("0.4.0") >= 0;
       expected
           .get("reads")
           .valueStream()
-          .filter(call -> !call.get("method").asText().equals("list_edge_ttls"))
+          .filter(call -> hasPolicies || !call.get("method").asText().equals("list_edge_ttls"))
           .forEach(call -> checkCall(call, Set.of("version")));
+    }
+  }
+
+  @Test
+  void continuousBackupIsRestored() {
+    Path archive = directory.resolve("archive");
+    assumeTrue(Files.exists(archive), "this release has no continuous backups");
+    try (TestCluster target =
+        TestCluster.start(
+            directory.resolve("target"), options -> options.setNodeCount(1).setEmpty(true))) {
+      cluster = target.getLauncher();
+      target.runCommand("restore", "--dir=" + archive, "--replicas=1").requireSuccess();
+
+      expected.get("reads").forEach(call -> checkCall(call, Set.of()));
     }
   }
 
@@ -205,6 +223,31 @@ class ReleasedDataIT {
       assertThat(callMethod("get", request).at("/properties/count").asInt())
           .isGreaterThanOrEqualTo(++writeCount);
     }
+  }
+
+  /** Each node has index checkpoints. Those of the last one lack the writes that it missed. */
+  private void checkSchemaAndTraversalIndex() {
+    JsonNode read = expected.get("indexed_read");
+    for (int nodeId : cluster.getNodeIds()) {
+      HttpRequest.Builder request =
+          createRequest(nodeId, "traverse", ROOT_TOKEN)
+              .POST(HttpRequest.BodyPublishers.ofString(read.get("request").toString()));
+      JsonNode response =
+          await()
+              .atMost(TestCluster.TIMEOUT)
+              .until(
+                  () -> HttpResult.send(httpClient, request).parseJson(),
+                  result -> result.path("answered_by_index").asBoolean());
+      assertHasFields(response, read.get("response"), Set.of(), "index of node " + nodeId);
+    }
+
+    String violatingWrite =
+        """
+        {"mutations": [{"put_vertex": {"vertex": {"label": "account", "key": "violating"},
+          "properties": {"risk": "high"}}}]}
+        """;
+    assertThat(sendPost("write", violatingWrite, ROOT_TOKEN).getErrorCode())
+        .isEqualTo("INVALID_ARGUMENT");
   }
 
   /** The token of a line depends on the batch that carried it, so it is not compared. */
