@@ -3,8 +3,10 @@ package io.raftgraph.engine.shard;
 import io.raftgraph.engine.runtime.Caller;
 import io.raftgraph.engine.shard.Replicas.ReplicaCallHandler;
 import io.raftgraph.engine.wire.MessageType;
+import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.storage.file.CorruptFileException;
 
@@ -59,13 +61,18 @@ public final class LeaderCalls {
     }
   }
 
+  /** Returns the error of an attempt that the leader of {@code shard} has no memory to defer. */
+  public static ErrorDetail createBacklogError(int shard) {
+    return Errors.createDetail(
+        ErrorCode.OVERLOADED,
+        "shard %d commits too slowly: %d MiB of calls wait for its leader"
+            .formatted(shard, MAX_DEFERRED_BYTES >> 20));
+  }
+
   private static void deferCall(
       ReplicaCallHandler handler, Replica replica, Caller caller, WireReader request) {
     if (replica.deferredCallBytes >= MAX_DEFERRED_BYTES) {
-      caller.fail(
-          ErrorCode.OVERLOADED,
-          "shard %d commits too slowly: %d bytes of calls wait for its leader"
-              .formatted(replica.getShard(), replica.deferredCallBytes));
+      caller.fail(createBacklogError(replica.getShard()));
       return;
     }
     int byteCount = request.remaining() + CALL_OVERHEAD_BYTES;

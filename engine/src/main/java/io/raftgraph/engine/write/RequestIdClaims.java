@@ -5,6 +5,7 @@ import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.PeerHealth;
 import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.runtime.Topology;
+import io.raftgraph.engine.shard.LeaderCalls;
 import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.graph.outcome.RequestIdentity;
 import io.raftgraph.graph.outcome.RequestKey;
@@ -347,7 +348,9 @@ final class RequestIdClaims implements Topology.Listener {
     private void onFailure(ErrorDetail error) {
       isCallPending = false;
       WriteOperation operation = waitingOperation;
-      if (error.getCode() == ErrorCode.OVERLOADED
+      // A leader with a full backlog may lack a majority, so its refusal counts as no answer.
+      if ((error.getCode() == ErrorCode.OVERLOADED
+              && !error.equals(LeaderCalls.createBacklogError(homeShard)))
           || (operation != null && findOtherConnectedShards(operation).findAny().isEmpty())) {
         refuseOperation(error);
       }

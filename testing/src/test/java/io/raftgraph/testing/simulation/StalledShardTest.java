@@ -4,11 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raftgraph.client.Mutations;
 import io.raftgraph.engine.wire.MessageType;
+import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.Mutation;
 import io.raftgraph.protocol.v1.VertexId;
+import io.raftgraph.protocol.v1.WriteRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -90,6 +94,46 @@ class StalledShardTest {
     cluster.stallWalSyncs(stalledNode, false);
     cluster.runUntil(() -> laterResponses.stream().allMatch(CompletableFuture::isDone));
     assertThat(laterResponses).noneMatch(CompletableFuture::isCompletedExceptionally);
+  }
+
+  @Test
+  void writesToAnotherShardSkipTheClaimsThatTheStalledShardRefuses() {
+    assertThat(sendLargePuts(140).getLast()).isCompletedExceptionally();
+
+    List<CompletableFuture<byte[]>> responses = new ArrayList<>();
+    for (int index = 0; index < 40; index++) {
+      WriteRequest request =
+          WriteRequest.newBuilder()
+              .addMutations(Mutations.putVertex(source, Map.of("index", index)))
+              .setRequestId("request-" + index)
+              .setTimeoutMs(20_000)
+              .build();
+      responses.add(cluster.send(sourceNode, request));
+    }
+    cluster.runUntil(() -> responses.stream().allMatch(CompletableFuture::isDone));
+
+    assertThat(responses)
+        .filteredOn(CompletableFuture::isCompletedExceptionally)
+        .map(CompletableFuture::exceptionNow)
+        .isEmpty();
+  }
+
+  /** The leader holds the first attempt of some puts, and refuses their second one. */
+  @Test
+  void putIsReportedAsRefusedOnlyIfNoAttemptIsApplied() {
+    int initialChangeCount = cluster.getChanges(STALLED_SHARD).size();
+    List<CompletableFuture<byte[]>> responses = sendLargePuts(140);
+    cluster.runUntil(() -> responses.stream().allMatch(CompletableFuture::isDone));
+    List<ErrorCode> codes =
+        responses.stream()
+            .map(response -> ((RaftGraphException) response.exceptionNow()).getCode())
+            .toList();
+    assertThat(codes).containsOnly(ErrorCode.OVERLOADED, ErrorCode.OUTCOME_UNKNOWN);
+
+    cluster.stallWalSyncs(stalledNode, false);
+    cluster.runFor(Duration.ofSeconds(3));
+    assertThat(cluster.getChanges(STALLED_SHARD).size() - initialChangeCount)
+        .isBetween(1, Collections.frequency(codes, ErrorCode.OUTCOME_UNKNOWN));
   }
 
   private int findLeader(int shard) {
