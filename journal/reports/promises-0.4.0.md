@@ -15,6 +15,7 @@ The checker is a separate Python program, which is not in this repository.
 |---|---|--:|--:|--:|--:|--:|
 | Two trials | `9d5a7edc` | 10 | 71 | 41 | 2.5M | 0 |
 | Main | `d9e65879` | 30 | 205 | 115 | 9.0M | 0 |
+| After the last fixes, with drains and rebalancing | `29b0bfb4` | 10 | 75 | 37 | 2.8M | 0 |
 
 The main run's process faults were 64 SIGKILLs of one, two or all nodes, 57 pauses, 29 rolled-back disks, 20 reboots, 19 wiped disks, 9 SIGTERMs and 7 flipped bits. 97 of them included an index node.
 The network faults were full, partial and one-way partitions, resets and delays. There were also 400 changes of a preferred leader, and 41 SIGKILLs of the backup and standby commands.
@@ -52,6 +53,7 @@ The ids are those of [the promises](../../docs/concepts/promises.md), and the co
 
 ### Not checked
 
+- Commits after `29b0bfb4` ran under no faults here.
 - P14 (`force-leader`), P15 (import), P17 (rolling upgrade), P23 (attribution and audit) and P24 (Kafka). No other release can share a cluster with this one.
 - P19 (overload), the deadlines of erased data in files, full backups, S3, and gaps in an archive.
 - Bolt, the Java client, TLS and access tokens. Cypher ran over HTTP, and merged no path through a new node without a key.
@@ -62,7 +64,7 @@ The ids are those of [the promises](../../docs/concepts/promises.md), and the co
 
 | Failure | Cause |
 |---|---|
-| 9 of 3,405 requests that reused a `request_id` on purpose were applied | The documented exception. At the first use or at the reuse of each, two nodes had failed, or one node and the network. Their home shards were not computed |
+| 9 of 3,405 requests that reused a `request_id` on purpose were applied, and 25 in the other runs | The documented exception. At the first use or at an attempt of the reuse, at least two nodes had failed, or one node and the network, or the network was split. Their home shards were not computed |
 | `backup --follow` exited once | It was started while all nodes were down. Its supervisor restarted it, and the archive has no gap |
 
 ## Findings
