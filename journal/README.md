@@ -154,7 +154,7 @@ Every figure below is from its entry, which has the machine, the load and the no
 | [fleet-latency](fleet-latency.md) | Where does a check's time go on 30 machines? | Answer a call on its receiving loop, in the same cycle; pace frames | Late checks from 15-18% to 0.9-1.4% |
 | [overload](overload.md) | How does a cluster survive retries and a cold start? | Paced retries. Its admission was **replaced** by [admission](admission.md) | Recovery from a power loss from 40-44 to 31-32 s |
 | [admission](admission.md) | What decides whether a request starts? | A window per loop, which shrinks only while that loop's own CPU is saturated | At three times the load, 23,700 timely checks per second against 870 with a budget per round; no refusal on a slow network |
-| [rated-load](rated-load.md) | Which load does `box` rate for `production`, and what fails above it? | Dedicated index nodes, with `paid` in the index | 25,000/s passed one of three runs; the others missed write p99 |
+| [rated-load](rated-load.md) | Which load does `box` rate for `production`, and what fails above it? | Dedicated index nodes, with `paid` in the index | 25,000/s is rated, by [three runs in a row](reports/box-0.4.0.md) on a quiet host; the target of 60,000 is missed |
 | [bad-days](bad-days.md) | Why do the scenarios with a disturbance miss their targets? | Moves and snapshot reads yield to live requests, and queued calls cause few routing requests | Adding nodes fails no request; at three times the load, 8,173 timely checks per second against 5,489 |
 | [catch-up-latency](catch-up-latency.md) | Why are writes late while a rack catches up? | Log pages for an index build yield to the loops, and the heap warm-up takes short steps | Late writes in the catch-up fell from 4% to 1% in two short runs at 30,000/s; a timer that bounds preemptions cost more than it gained |
 | [load-visibility](load-visibility.md) | How do operators see and stop the cause of load? | A list of reads per loop, counters by principal, and bounded samples of vertices | None in speed: it costs 56 to 65 ns per read |

@@ -1,6 +1,7 @@
 # The rated load of `production` on `box`
 
-**No rate is rated yet, and 25,000 payments/s is not rated.** With default settings it passed one of three runs, and a rating needs three in a row. The other two missed only write p99, with 27.8 and 27.5 ms against 25.
+**25,000 payments/s is rated**: three full runs of `d9e65879` in a row passed with default settings, with write p99 of 18.0 to 19.6 ms. They ran at 0.15% steal or less, on a guest whose memory had been touched beforehand; [the report](reports/box-0.4.0.md) has the runs and the method.
+The runs below are earlier. Before the changes of [catch-up-latency](catch-up-latency.md), that rate passed one of three runs, and the other two missed only write p99, with 27.8 and 27.5 ms against 25.
 With `write.claim_votes` on, which is now off by default, 20,000/s passed two of the three runs that it needs, and 40,000/s missed only write p99, while the rack caught up.
 
 All runs are `bench payments --profile box --variant production` on shared AMD EPYC guests, and none had a violation.
