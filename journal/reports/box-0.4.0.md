@@ -1,6 +1,7 @@
 # Final timings of 0.4.0 on `box`
 
 **`production` is rated at 25,000 payments/s**: three full runs of `d9e65879` in a row passed, on new seeds and with default settings. The target of 60,000 and the milestone of 40,000 are missed. No higher rate was tried.
+**The standard variant is not rated**: at 60,000/s two runs passed, and a third, with 22.7% steal, failed and does not count.
 
 ## Method
 
@@ -43,3 +44,25 @@ The rack failure in the full runs, with the phases before the kill, while the ra
 
 The host was quiet in these runs. [An earlier build](../rated-load.md#25000s-with-default-settings) missed write p99 at this rate with 0.6% and 1.1% steal, without the memory step.
 `d9e65879` precedes the release's last fixes, among them `5592228f` and `658baa49`, which change retries, index fallbacks and request id claims. `production` was not timed again with them.
+
+## The standard variant at 60,000 payments/s
+
+`29b0bfb4` includes `5592228f`, but not `658baa49`. Its first run lost 22.7% of its cores and does not count. The other two passed, and no time was left for a third. None of the three had a violation.
+
+| Build | Seed | Steal | `vcpu_wait_s` | Timely checks | Failed requests | Check p50; p99 | Write p50; p99 | Delivery p50; p99 | Server; generator CPU | Result |
+|---|--:|--:|--:|--:|--:|---|---|---|---|---|
+| `508e577`, short | 248508815 | 26.97% | 1,496 | | | | | | | No report |
+| `29b0bfb4` | 1682340134 | 22.65% | 3,362 | 14.9% | 16,071,603 | 149; 10,355 | 80.4; 10,027 | 84.5; 1,573 | 239; 96 | Does not count. Failed all three limits |
+| `508e577`, short | 271436384 | 1.58% | 83.2 | | | | | | | No report |
+| `29b0bfb4` | 1769573589 | 0.02% | 5.1 | All but 4 | 0 | 6.3; 14.9 | 7.1; 14.8 | 22.5; 50.2 | 237; 60 | **Passed** |
+| `508e577`, short | 1295418572 | 0.02% | 1.2 | | | | | | | No report |
+| `29b0bfb4` | 9857725 | 0.02% | 2.5 | 99.985% | 0 | 6.5; 14.3 | 7.3; 21.2 | 22.9; 47.6 | 237; 61 | **Passed** |
+
+| Seed | Write p99 by phase | Late checks by phase | Write outage, ms | Catch-up, s | Index ready, s | Full service, s |
+|--:|---|---|--:|--:|--:|--:|
+| 1682340134 | 1,442; 281; 10,027 | 3,306,533; 5,105,524; 6,887,004 | 848 | 54.8 | 54.9 | Not reached |
+| 1769573589 | 11.1; 12.7; 17.5 | 0; 4; 0 | 97 | 25.4 | 25.4 | 35.9 |
+| 9857725 | 12.5; 12.3; 29.6 | 0; 1,302; 1,376 | 109 | 21.5 | 21.5 | 34.1 |
+
+A timeout of 160 s ended every run of `508e577`, so **this comparison gives no ratio**. In its last two runs the nodes refused status requests as `OVERLOADED`, and the timeout expired during the check of answers.
+One Java process, probably of the killed run, was still listed when each run of `29b0bfb4` began; it was not examined. [The baseline](../baseline.md) has figures of `508e577` at lower rates.
