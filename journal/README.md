@@ -149,7 +149,7 @@ Every figure below is from its entry, which has the machine, the load and the no
 | [timed-batching](timed-batching.md) | Immediate or paced cycles? | Paced on a busy node. Its intervals were **replaced** in [cheaper-writes](cheaper-writes.md) | Check p99 a third lower, for up to 5 ms per write |
 | [spare-time](spare-time.md) | Which work can wait for a short cycle? | Stream batches, and followers' applies until [barrier-reads](barrier-reads.md) **replaced** that part | Late checks per window from 93-226 to 37-76 ms' worth |
 | [idle-cpu](idle-cpu.md) | Why does an idle node use CPU? | Quiescent groups, and aligned timers | From 5.9-6.3% to 1.2-1.5% of a core |
-| [fleet](fleet.md) | What limits 30 machines? | Packets and wake-ups, so loops share timed batches. **Replaced** by [loop-threads](loop-threads.md) | Check p99 from 2,441 to 81 ms on six nodes at 15,000 payments/s |
+| [fleet](fleet.md) | What limits 30 machines? | Packets and wake-ups, so loops share timed batches ([since replaced](loop-threads.md)). Frames wait for no acknowledgement; fallbacks and repeated in halves are bounded | Check p99 from 2,441 to 81 ms on six nodes at 15,000 payments/s. With 600M edges at 50,000/s, a rack's loss no longer ends in a collapse |
 | [loop-threads](loop-threads.md) | Should threads and frames follow the load? | Loops share threads, and one sender serves each peer. **Replaced** by [fleet-latency](fleet-latency.md) | About a tenth less CPU, and no more timely checks |
 | [fleet-latency](fleet-latency.md) | Where does a check's time go on 30 machines? | Answer a call on its receiving loop, in the same cycle; pace frames | Late checks from 15-18% to 0.9-1.4% |
 | [overload](overload.md) | How does a cluster survive retries and a cold start? | Paced retries. Its admission was **replaced** by [admission](admission.md) | Recovery from a power loss from 40-44 to 31-32 s |

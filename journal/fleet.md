@@ -247,3 +247,51 @@ The user's job has never run: 600M edges, 50,000 `production` payments/s, and a 
 2. How long does the rack need until full service, now that [index checkpoints stay usable](index-restart.md)?
 
 The smallest cluster that answers this is that of the third series. It runs once, with the model directly before it.
+
+That run collapsed, and was repaired while it ran. So one question remains, on the same cluster and data: does the fixed build, started afresh, pass through the loss of a rack without collapsing?
+
+Both runs had `--schema index-newest`, TLS, 300 consumers and `log.retention.size: 640MiB`. Some machines had older processors than in the third series. The load took 917 s, and all six loaders succeeded.
+
+### The first run collapsed
+
+`c9357b23` ran with heaps of 2 and 3 GiB, below the defaults of 3.2 and 6. Before the kill, 86% of the checks were timely. After it, hardly any check succeeded for 16 minutes.
+Two defects sustained that, and both are fixed: [unbounded fallbacks from the index](bugs/index-fallbacks-sustain-overload.md), and [repeated in halves](bugs/mirror-retries-flood-a-returning-shard.md), which killed one survivor three times.
+The run at a tenth of the data had not shown either. The fixes were tried by redefining classes in the running nodes, so this run is no benchmark of any commit.
+
+| Seconds | State | Timely checks | Check p50 / p99 | Write p50 / p99 |
+|---|---|--:|---|---|
+| 0-90 | All racks up | 86% | 38 / 66 | 59 / 116 |
+| 90-320 | A rack down | 0% | Timeouts | 467 / timeouts |
+| 320-1,030 | Fallbacks bounded; one more node dead or restarting | 0.6% | Timeouts | 387 / timeouts |
+| 1,050-1,290 | Both fixes; the rack still down | 18% | 88 / 5,046 | 75 / 164 |
+| 1,290-1,500 | The rack returns | 4.5% | 122 / timeouts | 83 / 293 |
+
+126M requests failed, 4.2M of them with an unknown outcome. **All 192M answers were right, and no stream or other promise was violated.**
+After 20 minutes, the rack's replicas were current 119 s after their launch, and led their share after 159 s. Its index needed over 250 s, because it copied eight shards again.
+
+A wrong guess on the way: that the index should stay ready while a shard is up to 30 s behind. That changed nothing visible, and was not kept.
+
+### The second run did not
+
+`48260a4d`, with both fixes, started afresh on that data with heaps of 3 and 4 GiB. Its index was ready 48 to 53 s after the launch of all nodes. The rack was down for only 10 minutes,
+because the generators' memory also had to hold the first run's writes. Latencies are those of the median second, in ms. The model ran in five windows of 11 s, seven minutes before the kill.
+
+| Seconds | State | Timely checks | Check p50 / p99 | Write p50 / p99 | Replica nodes idle; stolen | Index nodes idle; sent per node |
+|---|---|--:|---|---|---|---|
+| 0-90 | All racks up, four minutes after the launch | 37%; 1 to 79% by generator | 60 / 124 | 104 / 351 | 16%; 10% | 26%; 74 MB/s |
+| 90-690 | A rack down | 37% | 57 / 144 | 73 / 162 | 21%; 8% | 16%; 116 MB/s |
+| 690-800 | The rack returns | 15% | 70 / 305 | 81 / 246 | 14%; 9% | 13%; 116 MB/s |
+| 800-960 | All racks up | 77% | 41 / 81 | 72 / 194 | 15%; 9% | 24%; 84 MB/s |
+| | The model, all racks up | 93-99.9% | 18-27 / 37-73 | 21-23 / 50-65 | | |
+| | The model, a rack down | 82-84% | 29-31 / 107-108 | 22 / 93-99 | | |
+
+Over the whole run, 41% of the checks were timely, and the generators' check p99 was 4.6 to 10.5 s. Of 240M requests, 1.28M timed out, 1.08M were refused, and 1,706 writes had an unknown outcome.
+No node died, all 196M answers were right, and no promise was violated. A payment cost 892 µs. The rack's replicas were current and led their share 77 s after their launch, and its index was ready after 105 s.
+
+**The limits are missed, and so is a p99 within 1.25 times the model's.** The model misses the limits too. What remains:
+
+- **Two index nodes cannot carry this rate on these machines.** Each sends 116 MB/s through a tunnel that shares its cores, with a sixth of them idle. The model has an index on every node, so it has no such limit.
+  Six index nodes would fit the profile only with fewer replica nodes, whose disks are too small for that.
+- A typical check waits 35 ms for its quorum round. A write takes 27 ms for its claim, 15 for its commit and 26 for its in half.
+- Reads that other nodes forward to an index node, and those of an index that is not ready, still go to the shards without a bound.
+- The 20-minute outage has not run on the fixed build. Neither has `relaxed`.

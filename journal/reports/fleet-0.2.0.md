@@ -1,6 +1,6 @@
 # `fleet` reports for 0.2.0
 
-[Performance](../../docs/performance.md#on-30-machines) has the setup and the command. [`fleet-0.2.0.jsonl`](fleet-0.2.0.jsonl) has each generator's
+`docs/performance.md` of release 0.3.0 has the setup and the command. [`fleet-0.2.0.jsonl`](fleet-0.2.0.jsonl) has each generator's
 report without its timeline. The runs are in order of time, and the [later runs](#later-runs) are the current ones. Runs 1 to 8 had generators of 4 cores. Run 5 is `production` at 20,000/s, and the others are standard at 50,000/s.
 
 | Run | Commit | Reports | Timely checks, %: median (range) | Check p50 / p99, ms | Write p50 / p99, ms | Delivery p99, ms | CPU per payment, µs | Failed requests | Violations |

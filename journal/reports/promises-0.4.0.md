@@ -80,6 +80,6 @@ The ids are those of [the promises](../../docs/concepts/promises.md), and the co
 | A statement that writes the integer 1 to a `double` property reads 1, and later statements read 1.0 | Left as it is |
 
 The reading covered index checkpoints and pages, the memory limits of indexes, the archive's head, keyless `MERGE`, commits at SIGTERM, the rebooted only voter, credentials, the read calls' formats, and the bounds of `5592228f`.
-It missed three bugs in that code, which other testers found (`c1996931`, `b4983ab1`).
+It missed four bugs in that code, which other testers found (`c1996931`, `b4983ab1`, `658baa49`).
 
 The existing tests that were changed up to `d32ea28c` are as strict as before, with one exception: the simulator's progress timeout can grow from 60 to 120 s where `repair.rate` paces a repair.
