@@ -11,7 +11,7 @@ import io.raftgraph.protocol.v1.ErrorCode;
  */
 public record FeatureRange(int min, int max) {
   /** The levels of this release. */
-  public static final FeatureRange SUPPORTED = new FeatureRange(1, 1);
+  public static final FeatureRange SUPPORTED = new FeatureRange(1, 2);
 
   /** Returns the cluster's level. A map of a release up to 0.3.0 has none. */
   public static int getLevel(ClusterMap map) {
