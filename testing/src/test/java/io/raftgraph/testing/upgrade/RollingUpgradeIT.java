@@ -156,7 +156,7 @@ class RollingUpgradeIT {
             Snapshot.open(
                 ChecksummedFile.map(new LocalFileSystem(dataDirectory), path, arena), () -> {});
         WireReader section = new WireReader(snapshot.readSection("state"));
-        if (section.readByte() == 2) {
+        if (section.readByte() == 100) {
           stampCounts.add(section.readLong());
           assertThatThrownBy(() -> ShardState.readNextSequence(snapshot))
               .hasMessageContaining("unknown to this release");
