@@ -137,7 +137,8 @@ public final class NodeServer {
                 Math.min(
                     MAX_SEND_BUDGET_BYTES, Runtime.getRuntime().maxMemory() / SEND_BUDGET_DIVISOR)),
             tls);
-    cypher = new NodeCypherService(settings, api.authenticator(), auditLog, registry);
+    cypher =
+        new NodeCypherService(settings, api.authenticator(), api.dispatchers(), auditLog, registry);
     grpcServer = new GrpcServer(api, GrpcStreamHandlers.createHandlers(api));
     boltServer = new BoltServer(api, cypher, config.getBoltAddress());
     readiness = new ReadinessMonitor(loops.size(), grpcServer::setReady);

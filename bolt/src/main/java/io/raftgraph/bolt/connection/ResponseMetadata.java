@@ -45,16 +45,32 @@ final class ResponseMetadata {
     if (!summary.plan().isEmpty()) {
       metadata.put("plan", describePlan(summary.plan()));
     }
-    if (!summary.notifications().isEmpty() && !"OFF".equals(filter.minimumSeverity())) {
-      List<String> disabled = requireNonNullElse(filter.disabledCategories(), List.of());
-      metadata.put(
-          "notifications",
-          summary.notifications().stream()
-              .filter(notification -> !disabled.contains(getCategory(notification)))
-              .map(ResponseMetadata::describeNotification)
-              .toList());
+    if (summary.lagMs() != null) {
+      metadata.put("lag_ms", summary.lagMs());
+    }
+    List<Map<String, Object>> notifications = selectNotifications(summary, filter);
+    if (!notifications.isEmpty()) {
+      metadata.put("notifications", notifications);
     }
     return metadata;
+  }
+
+  private static List<Map<String, Object>> selectNotifications(
+      StatementSummary summary, NotificationFilter filter) {
+    if ("OFF".equals(filter.minimumSeverity())) {
+      return List.of();
+    }
+    List<Map<String, Object>> notifications = new ArrayList<>();
+    summary.notifications().forEach(warning -> notifications.add(describeNotification(warning)));
+    // The Java and JavaScript drivers expose no metadata that Neo4j does not send.
+    if (summary.lagMs() != null && !"WARNING".equals(filter.minimumSeverity())) {
+      notifications.add(
+          describeNotification(
+              "FollowerLag", "lag_ms=" + summary.lagMs(), "INFORMATION", "GENERIC"));
+    }
+    List<String> disabled = requireNonNullElse(filter.disabledCategories(), List.of());
+    notifications.removeIf(notification -> disabled.contains(notification.get("category")));
+    return notifications;
   }
 
   private static Map<String, Object> describeCounters(UpdateCounters counters) {
@@ -95,17 +111,23 @@ final class ResponseMetadata {
         Stream.of(notification.name().split("_"))
             .map(word -> word.charAt(0) + word.substring(1).toLowerCase(Locale.ROOT))
             .collect(Collectors.joining());
+    return describeNotification(
+        name, notification.getDescription(), "WARNING", getCategory(notification));
+  }
+
+  private static Map<String, Object> describeNotification(
+      String name, String description, String severity, String category) {
     return Map.of(
         "code",
         "Neo.ClientNotification.Statement." + name,
         "title",
         name,
         "description",
-        notification.getDescription(),
+        description,
         "severity",
-        "WARNING",
+        severity,
         "category",
-        getCategory(notification));
+        category);
   }
 
   private static String getCategory(Notification notification) {

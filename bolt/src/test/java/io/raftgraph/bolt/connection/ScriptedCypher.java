@@ -85,7 +85,12 @@ final class ScriptedCypher implements CypherService {
         throw new CypherException(ErrorKind.ARITHMETIC_ERROR, "failed");
       }
       return new StatementSummary(
-          text.equals("write"), new UpdateCounters(0, 0, 0, 0, 0, 0), Set.of(), List.of(), "");
+          text.equals("write"),
+          new UpdateCounters(0, 0, 0, 0, 0, 0),
+          Set.of(),
+          List.of(),
+          null,
+          "");
     }
 
     @Override

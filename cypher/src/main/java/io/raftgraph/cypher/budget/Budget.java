@@ -86,6 +86,10 @@ public final class Budget {
     cancelled = true;
   }
 
+  public boolean isCancelled() {
+    return cancelled;
+  }
+
   /** Counts work. Every loop whose length depends on data calls this. */
   public void countSteps(long stepCount) {
     totalStepCount += stepCount;

@@ -11,6 +11,7 @@ import io.raftgraph.cypher.plan.Plan;
 import io.raftgraph.cypher.plan.PlanPrinter;
 import io.raftgraph.cypher.semantic.BoundClause;
 import io.raftgraph.cypher.semantic.BoundQuery;
+import io.raftgraph.cypher.semantic.Update;
 import io.raftgraph.cypher.transaction.Transaction;
 import java.time.DateTimeException;
 import java.util.Arrays;
@@ -26,12 +27,25 @@ public final class CompiledStatement {
   private final Pipeline pipeline;
   private final List<Integer> columnSlots;
   private final List<String> columnNames;
+  private final boolean isDeleting;
 
   public CompiledStatement(Plan plan) {
     this.plan = plan;
     pipeline = new StepCompiler(plan).compile(plan.steps());
     columnSlots = plan.statement().query().getColumnSlots();
     columnNames = plan.statement().query().columns().stream().map(BoundQuery.Column::name).toList();
+    isDeleting = hasDelete(plan.statement().query());
+  }
+
+  private static boolean hasDelete(BoundQuery query) {
+    return query.branches().stream()
+        .flatMap(List::stream)
+        .anyMatch(
+            clause ->
+                clause instanceof BoundClause.Call call
+                    ? hasDelete(call.query())
+                    : clause instanceof BoundClause.Write write
+                        && write.updates().stream().anyMatch(Update.Delete.class::isInstance));
   }
 
   public List<String> getColumnNames() {
@@ -95,7 +109,9 @@ public final class CompiledStatement {
             transaction.addIndexCommand(command);
           } else if (!isExplain()) {
             checkParameters(parameters, budget);
+            reader.beginStatement(isDeleting);
             run(new Execution(transaction, reader, writer, budget, parameters), consumer);
+            reader.finishStatement();
           }
           Set<Notification> notifications = new TreeSet<>(plan.notifications());
           if (reader.sawHiddenProperty()) {

@@ -128,6 +128,7 @@ final class Execution implements Environment {
 
   @Override
   public Instant getTime(TimeSource source) {
+    transaction.checkClock();
     return switch (source) {
       case TRANSACTION -> transaction.getStartTime();
       case STATEMENT -> statementTime;

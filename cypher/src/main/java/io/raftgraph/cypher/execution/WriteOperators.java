@@ -85,7 +85,10 @@ final class WriteOperators {
               match.run(execution, List.of(row), collector);
             }
             List<Row> matches = output.getRows().subList(firstIndex, output.getRows().size());
-            matches.forEach(found -> onMatch.apply(found.slots(), execution));
+            for (Row found : matches) {
+              onMatch.apply(found.slots(), execution);
+              recordMatches(merge, found, execution);
+            }
             if (keys != null && matches.isEmpty()) {
               if (keys.hasFoundPattern()) {
                 // The match has read an in half or a follower that lags.
@@ -100,6 +103,16 @@ final class WriteOperators {
             }
           }
         });
+  }
+
+  private static void recordMatches(BoundClause.Merge merge, Row found, Execution execution) {
+    for (Update update : merge.creation()) {
+      if (update instanceof Update.CreateVertex create) {
+        execution.getReader().recordMatch(found.slots()[create.slot()]);
+      } else if (update instanceof Update.CreateEdge create) {
+        execution.getReader().recordMatch(found.slots()[create.slot()]);
+      }
+    }
   }
 
   /** With a batch size, it commits after that many rows each, and after the last. */

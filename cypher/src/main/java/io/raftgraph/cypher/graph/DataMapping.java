@@ -77,9 +77,12 @@ public final class DataMapping {
         : null;
   }
 
-  /** Returns the 63-bit value of {@code id()}. Two elements may have the same. */
+  /**
+   * Returns the value of {@code id()}. Two elements may have the same. It has 53 bits, so that it
+   * is exact in a client whose numbers are doubles.
+   */
   public static long hashElementId(String elementId) {
-    return Hashing.xxh3_64().hashCharsToLong(elementId) >>> 1;
+    return Hashing.xxh3_64().hashCharsToLong(elementId) >>> (Long.SIZE - Double.PRECISION);
   }
 
   private static String encode(String text) {

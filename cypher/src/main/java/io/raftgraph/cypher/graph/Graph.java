@@ -21,6 +21,21 @@ import org.jspecify.annotations.Nullable;
  * flat lists of those.
  */
 public interface Graph {
+  /** Precedes the reads of each statement. One that deletes must see every acknowledged edge. */
+  default void beginStatement(boolean isDeleting) {}
+
+  /** Records that a {@code MERGE} has found the stored vertex {@code id}. */
+  default void recordMatch(VertexId id) {}
+
+  /** Records that a {@code MERGE} has found the stored edge {@code id}, and does not write it. */
+  default void recordMatch(EdgeId id) {}
+
+  /**
+   * Waits until the changes that made writes of the statement unnecessary are visible from both
+   * ends of their edges. {@code hasWrites} tells whether a {@link #write} follows.
+   */
+  default void finishStatement(boolean hasWrites, Budget budget) {}
+
   /**
    * Throws if a strict schema lacks one of {@code names}. Each statement is checked before it runs,
    * so that a refusal does not depend on what is pushed down.

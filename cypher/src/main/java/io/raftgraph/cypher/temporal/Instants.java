@@ -123,7 +123,7 @@ public final class Instants {
       return getCurrent(type, requireNonNull(fields.get("timezone")), now);
     }
     ZoneId zone = removeZone();
-    Object base = removeBaseInstant();
+    Object base = removeBaseInstant(zone == null ? ZoneOffset.UTC : zone);
     Object dateSource = fields.containsKey("date") ? fields.remove("date") : base;
     Object timeSource = fields.containsKey("time") ? fields.remove("time") : base;
     TemporalParts timeParts =
@@ -149,12 +149,13 @@ public final class Instants {
         : result;
   }
 
-  private @Nullable Object removeBaseInstant() {
+  /** An epoch time has no zone of its own, so the other fields apply to it in {@code zone}. */
+  private @Nullable Object removeBaseInstant(ZoneId zone) {
     if (fields.containsKey("epochmillis")) {
-      return Instant.ofEpochMilli(removeInteger("epochmillis")).atZone(ZoneOffset.UTC);
+      return Instant.ofEpochMilli(removeInteger("epochmillis")).atZone(zone);
     }
     if (fields.containsKey("epochseconds")) {
-      return Instant.ofEpochSecond(removeInteger("epochseconds")).atZone(ZoneOffset.UTC);
+      return Instant.ofEpochSecond(removeInteger("epochseconds")).atZone(zone);
     }
     return fields.remove("datetime");
   }

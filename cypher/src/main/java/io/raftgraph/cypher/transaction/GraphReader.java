@@ -105,6 +105,25 @@ public final class GraphReader {
     graph.checkNames(names, budget);
   }
 
+  /** See {@link Graph#beginStatement}. */
+  public void beginStatement(boolean isDeleting) {
+    graph.beginStatement(isDeleting);
+  }
+
+  /** Records that a {@code MERGE} has found {@code element}, after its {@code ON MATCH}. */
+  public void recordMatch(Object element) {
+    if (element instanceof VertexId id) {
+      graph.recordMatch(id);
+    } else if (element instanceof Edge edge && !buffer.edges.containsKey(edge.id())) {
+      graph.recordMatch(edge.id());
+    }
+  }
+
+  /** See {@link Graph#finishStatement}. */
+  public void finishStatement() {
+    graph.finishStatement(hasWrites(), budget);
+  }
+
   public List<NamedIndex> listIndexes() {
     return graph.listIndexes(budget);
   }

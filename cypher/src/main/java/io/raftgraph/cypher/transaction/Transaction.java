@@ -30,7 +30,10 @@ public final class Transaction {
   private final List<IndexCommand> indexCommands = new ArrayList<>();
   private boolean open = true;
 
-  /** {@code random} generates keys, so its sequences must differ between transactions and nodes. */
+  /**
+   * {@code clock} returns {@link Instant#EPOCH} until it knows the time. {@code random} generates
+   * keys, so its sequences must differ between transactions and nodes.
+   */
   public Transaction(
       Graph graph, InstantSource clock, RandomGenerator random, boolean allowPartial) {
     this.graph = graph;
@@ -39,6 +42,19 @@ public final class Transaction {
     this.allowPartial = allowPartial;
     batches = new CommittedBatches(graph);
     startTime = clock.instant();
+  }
+
+  /** Throws if the time was unknown when the transaction began. */
+  public void checkClock() {
+    if (startTime.equals(Instant.EPOCH)) {
+      throw createClockError();
+    }
+  }
+
+  public static CypherException createClockError() {
+    return new CypherException(
+        ErrorKind.UNAVAILABLE,
+        "This node has not yet synchronized its clock with the cluster; retry");
   }
 
   public Instant getStartTime() {
@@ -75,6 +91,9 @@ public final class Transaction {
   public <T> T runStatement(
       boolean writes, Budget budget, BiFunction<GraphReader, GraphWriter, T> statement) {
     close();
+    if (writes) {
+      checkClock();
+    }
     GraphReader reader =
         new GraphReader(graph, buffer, new VertexCache(graph, budget, writes), batches, budget);
     try {

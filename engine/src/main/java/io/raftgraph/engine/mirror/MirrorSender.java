@@ -1,5 +1,6 @@
 package io.raftgraph.engine.mirror;
 
+import io.raftgraph.engine.shard.BookmarkPositions;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Waiter;
 import io.raftgraph.graph.state.MirrorLink;
@@ -64,6 +65,21 @@ public final class MirrorSender {
   /** Returns the index of {@code peerShard} for a bookmark, or 0 if it has no mirror to cover. */
   public long getPeerIndex(int peerShard) {
     return state.findLink(peerShard) == null ? 0 : getChannel(peerShard).getPeerIndex();
+  }
+
+  /**
+   * Returns the shard and the bookmark position of this shard and of each of {@code peerShards}.
+   */
+  public long[] createBookmarkPairs(BitSet peerShards) {
+    long[] pairs = new long[2 + 2 * peerShards.cardinality()];
+    pairs[0] = replica.getShard();
+    pairs[1] = BookmarkPositions.markDeciding(BookmarkPositions.getAppliedPosition(replica));
+    for (int index = 2, shard = -1; index < pairs.length; index += 2) {
+      shard = peerShards.nextSetBit(shard + 1);
+      pairs[index] = shard;
+      pairs[index + 1] = getPeerIndex(shard);
+    }
+    return pairs;
   }
 
   /**

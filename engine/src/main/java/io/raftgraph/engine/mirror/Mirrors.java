@@ -10,6 +10,8 @@ import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.shard.Waiter;
 import io.raftgraph.engine.wire.MessageType;
+import io.raftgraph.engine.wire.proto.AwaitMirrorsRequest;
+import io.raftgraph.engine.wire.proto.MirrorSelection;
 import io.raftgraph.protocol.wire.WireReader;
 import java.time.Duration;
 import java.util.BitSet;
@@ -50,6 +52,11 @@ public final class Mirrors {
     flushes = new LeaderScope<>(replicas, InboundFlush::new, _ -> {});
 
     replicas.registerCallHandler(MessageType.FLUSH_MIRRORS, this::flushOutbox);
+    replicas.registerCallHandler(MessageType.AWAIT_MIRRORS, this::awaitMirrors);
+    loop.getEndpoints()
+        .register(
+            AwaitMirrorsRequest.class,
+            (request, context) -> new MirrorWait(loop, context).start(request));
     earlyAcknowledgements =
         new LeaderScope<>(
             replicas, leader -> new EarlyAcknowledgements(loop, leader.getShard()), _ -> {});
@@ -105,6 +112,19 @@ public final class Mirrors {
     long version =
         leader.getEvaluator().getRebuildEvaluator().getReceivedVersion(request.readVarint32());
     LeaderCalls.awaitCommit(leader, caller, () -> caller.reply().writeVarint(version));
+  }
+
+  private void awaitMirrors(Replica replica, Caller caller, WireReader request) {
+    MirrorSelection selection = request.readMessage(MirrorSelection.parser());
+    Runnable answer =
+        () -> {
+          if (replica.isLeader()) {
+            MirrorWait.answerSelection(replica, getSender(replica), caller, selection);
+          } else {
+            caller.redirect();
+          }
+        };
+    replica.awaitLeaderRead(Waiter.of(answer, caller::redirect));
   }
 
   private void flushOutbox(Replica replica, Caller caller, WireReader request) {

@@ -3,6 +3,7 @@ package io.raftgraph.engine.runtime;
 import com.google.protobuf.MessageLite;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.Errors;
+import io.raftgraph.protocol.Limits;
 import io.raftgraph.protocol.compact.CompactMessage;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
@@ -25,6 +26,11 @@ public interface RequestContext {
   /** Returns the cluster time at which the client abandons the request, if it named one. */
   default long getDeadlineTimeMs() {
     return Long.MAX_VALUE;
+  }
+
+  /** Returns the limit on the encoded mutations of a write. */
+  default int getMaxWriteBytes() {
+    return Limits.MAX_REQUEST_BYTES;
   }
 
   /** Returns whether reads prefer the replicas of this node's rack to the leaders. */

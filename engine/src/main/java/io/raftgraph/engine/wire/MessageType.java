@@ -27,6 +27,7 @@ import io.raftgraph.engine.wire.proto.LevelPromise;
 import io.raftgraph.engine.wire.proto.LinkReply;
 import io.raftgraph.engine.wire.proto.LossReport;
 import io.raftgraph.engine.wire.proto.ManifestRequest;
+import io.raftgraph.engine.wire.proto.MirrorSelection;
 import io.raftgraph.engine.wire.proto.MoveCompletion;
 import io.raftgraph.engine.wire.proto.NodeStatusReply;
 import io.raftgraph.engine.wire.proto.OutboxPage;
@@ -166,6 +167,8 @@ public enum MessageType {
   /** The reply is true if the source has withdrawn its notice, and its outbox is saved. */
   WITHDRAW_EARLY_ACKNOWLEDGEMENTS(
       66, 1, fields("targetShard:varint"), fields("isWithdrawn:boolean")),
+  /** The reply has a varint each for a shard and its bookmark position, for one or more shards. */
+  AWAIT_MIRRORS(69, 2, protobuf(MirrorSelection.class), fields("bookmarkPairs:rest")),
 
   // Verification and clocks: 70-79
 

@@ -3,7 +3,6 @@ package io.raftgraph.engine.write;
 import io.raftgraph.engine.lifecycle.Deletions;
 import io.raftgraph.engine.mirror.MirrorSender;
 import io.raftgraph.engine.runtime.Caller;
-import io.raftgraph.engine.shard.BookmarkPositions;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Waiter;
 import io.raftgraph.graph.mutation.ResultReader;
@@ -106,14 +105,7 @@ final class PendingReply implements Waiter {
   }
 
   private void sendReply(BitSet peerShards) {
-    long[] bookmarkPairs = new long[2 + 2 * peerShards.cardinality()];
-    bookmarkPairs[0] = leader.getShard();
-    bookmarkPairs[1] = BookmarkPositions.markDeciding(BookmarkPositions.getAppliedPosition(leader));
-    for (int index = 2, shard = -1; index < bookmarkPairs.length; index += 2) {
-      shard = peerShards.nextSetBit(shard + 1);
-      bookmarkPairs[index] = shard;
-      bookmarkPairs[index + 1] = sender.getPeerIndex(shard);
-    }
+    long[] bookmarkPairs = sender.createBookmarkPairs(peerShards);
     boolean isDuplicate = outcome.identity().submissionId() != identity.submissionId();
     long inHalfWaitNs = stage == Stage.MIRRORS ? leader.getLoop().getNowNs() - mirrorsStartNs : 0;
 

@@ -15,7 +15,6 @@ import io.raftgraph.graph.mutation.MutationView;
 import io.raftgraph.graph.outcome.RequestIdentity;
 import io.raftgraph.graph.outcome.RequestKey;
 import io.raftgraph.graph.store.Slice;
-import io.raftgraph.protocol.Limits;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.ShardRouting;
 import io.raftgraph.protocol.v1.Change;
@@ -85,7 +84,7 @@ final class WriteCoordinator {
     WriteOperation operation = new WriteOperation(this, context, origin, request.mutationCount);
     int bodyHash = splitMutations(operation);
     // Checked last, so that an oversized field is named.
-    FieldChecks.checkSize("the request", operation.getByteCount(), Limits.MAX_REQUEST_BYTES);
+    FieldChecks.checkSize("the request", operation.getByteCount(), context.getMaxWriteBytes());
 
     long timeoutMs =
         request.timeoutMs == 0 ? defaultTimeoutMs : Math.min(request.timeoutMs, MAX_TIMEOUT_MS);

@@ -140,7 +140,8 @@ public final class RequestDispatcher {
       call.fail(createSizeError(length + " bytes", Limits.MAX_REQUEST_BYTES));
     } else if (call.method.requestPrototype() instanceof MultiReadRequest) {
       MultiRead.startReads(this, call, new WireReader(bytes, offset, length));
-    } else if (!admitRequest(call, length)) {
+    } else if (!tryAdmitRequest(
+        isScheduled(call) ? call.getPriority() : RequestPriority.LIVE, length)) {
       call.fail(OVERLOADED);
     } else {
       call.admittedBytes = length;
@@ -149,15 +150,18 @@ public final class RequestDispatcher {
   }
 
   /** Admits a request, at the cost of less urgent queued ones if a limit is reached. */
-  private boolean admitRequest(ApiCall call, int length) {
+  public boolean tryAdmitRequest(RequestPriority priority, int length) {
     while (!admission.tryAdmit(length)) {
-      if (scheduler == null
-          || !scheduler.tryDisplaceRequest(
-              isScheduled(call) ? call.getPriority() : RequestPriority.LIVE)) {
+      if (scheduler == null || !scheduler.tryDisplaceRequest(priority)) {
         return false;
       }
     }
     return true;
+  }
+
+  /** Ends the admission of a request that did not come through {@link #dispatch}. */
+  public void releaseRequest(int length) {
+    admission.release(length);
   }
 
   /** Routing, status and group heartbeats must work during an overload. */

@@ -13,6 +13,7 @@ import io.raftgraph.protocol.v1.ApplySchemaRequest;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.WriteRequest;
+import io.raftgraph.server.api.RequestDispatcher;
 import io.raftgraph.server.audit.AuditCaller;
 import io.raftgraph.server.audit.AuditLog;
 import io.raftgraph.server.cypher.store.NativeApi;
@@ -25,6 +26,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -34,13 +36,13 @@ import java.util.function.Supplier;
 record LoopApi(
     Engine engine,
     EngineLoop loop,
+    RequestDispatcher dispatcher,
     Principal principal,
     AuditLog auditLog,
     AuditCaller caller,
     int shardCount,
     Supplier<StatementRun> run)
     implements NativeApi {
-  private static final long BULK_RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long EXIT_POLL_INTERVAL_MS = 100;
   private static final Reply EXIT_REPLY =
       new Reply(
@@ -51,50 +53,50 @@ record LoopApi(
 
   @Override
   public List<byte[]> readAll(List<? extends MessageLite> requests, Budget budget) {
-    StatementRun current = run.get();
-    while (true) {
-      ErrorDetail error = principal.findRefusal(AccessRole.ROLE_READ);
-      List<byte[]> responses = new ArrayList<>(requests.size());
-      if (error == null) {
-        for (Reply reply :
-            current.awaitResult(submitBatch(requests, budget.getLimits().maxMemoryBytes()))) {
-          responses.add(reply.response());
-          error = error == null ? reply.error() : error;
-        }
-      }
-      if (error == null) {
-        return responses;
-      }
-      // Bulk requests are refused first under load, and running a long statement again costs more.
-      if (error.getCode() != ErrorCode.OVERLOADED
-          || current.getPriority() != RequestPriority.BULK) {
-        throw new RaftGraphException(error);
-      }
-      sleep(BULK_RETRY_DELAY_NS);
-      budget.checkDeadline();
+    ErrorDetail refusal = principal.findRefusal(AccessRole.ROLE_READ);
+    if (refusal != null) {
+      throw new RaftGraphException(refusal);
     }
+    List<byte[]> responses = new ArrayList<>(requests.size());
+    RequestBatch batch = createBatch(requests, budget.getLimits().maxMemoryBytes());
+    for (Reply reply : run.get().awaitResult(submitBatch(batch))) {
+      if (reply.error() != null) {
+        throw new RaftGraphException(reply.error());
+      }
+      responses.add(reply.response());
+    }
+    return responses;
   }
 
   @Override
   public List<Reply> writeAll(List<WriteRequest> requests) {
-    ErrorDetail refusal = principal.findRefusal(AccessRole.ROLE_WRITE);
-    run.get().releaseTurn();
-    return refusal == null
-        ? runWrites(requests)
-        : Collections.nCopies(requests.size(), new Reply(new byte[0], refusal));
+    return runWrites(AccessRole.ROLE_WRITE, requests, () -> false);
+  }
+
+  @Override
+  public List<Reply> beginCommit(List<WriteRequest> requests) {
+    return runWrites(AccessRole.ROLE_WRITE, requests, run.get().getBudget()::isCancelled);
   }
 
   @Override
   public Reply applySchema(ApplySchemaRequest request) {
-    ErrorDetail refusal = principal.findRefusal(AccessRole.ROLE_ADMIN);
-    run.get().releaseTurn();
-    return refusal == null
-        ? runWrites(List.of(request)).getFirst()
-        : new Reply(new byte[0], refusal);
+    return runWrites(AccessRole.ROLE_ADMIN, List.of(request), () -> false).getFirst();
   }
 
-  private List<Reply> runWrites(List<? extends MessageLite> requests) {
-    CompletableFuture<List<Reply>> replies = submitBatch(requests, Long.MAX_VALUE);
+  @Override
+  public boolean hasBulkPriority() {
+    return run.get().getPriority() == RequestPriority.BULK;
+  }
+
+  private List<Reply> runWrites(
+      AccessRole role, List<? extends MessageLite> requests, BooleanSupplier isAbandoned) {
+    ErrorDetail refusal = principal.findRefusal(role);
+    run.get().releaseTurn();
+    if (refusal != null) {
+      return Collections.nCopies(requests.size(), new Reply(new byte[0], refusal));
+    }
+    CompletableFuture<List<Reply>> replies =
+        submitBatch(createBatch(requests, Long.MAX_VALUE).setAbandonmentCheck(isAbandoned));
     while (!replies.isDone() && !isExiting()) {
       try {
         var _ = replies.get(EXIT_POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
@@ -110,11 +112,20 @@ record LoopApi(
     return run.get().isNodeExiting();
   }
 
-  private CompletableFuture<List<Reply>> submitBatch(
-      List<? extends MessageLite> requests, long maxResponseBytes) {
-    StatementRun current = run.get();
+  private RequestBatch createBatch(List<? extends MessageLite> requests, long maxResponseBytes) {
     return new RequestBatch(
-            loop, engine.getRequestScheduler(loop), auditLog, caller, requests, maxResponseBytes)
+        loop,
+        dispatcher,
+        engine.getRequestScheduler(loop),
+        auditLog,
+        caller,
+        requests,
+        maxResponseBytes);
+  }
+
+  private CompletableFuture<List<Reply>> submitBatch(RequestBatch batch) {
+    StatementRun current = run.get();
+    return batch
         .setSharedRound(current.getSharedRound())
         .submit(current.getPriority(), current.getRank());
   }

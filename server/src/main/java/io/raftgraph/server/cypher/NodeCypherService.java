@@ -15,6 +15,7 @@ import io.raftgraph.engine.Engine;
 import io.raftgraph.engine.runtime.Settings;
 import io.raftgraph.graph.schema.CompiledSchema;
 import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.server.api.RequestDispatcher;
 import io.raftgraph.server.audit.AuditCaller;
 import io.raftgraph.server.audit.AuditLog;
 import io.raftgraph.server.config.CypherSettings;
@@ -50,6 +51,7 @@ public final class NodeCypherService implements CypherService {
   private static final int SEED_BYTES = 48;
 
   private final Authenticator authenticator;
+  private final List<RequestDispatcher> dispatchers;
   private final AuditLog auditLog;
   private final int loopCount;
   private final Limits defaultLimits;
@@ -78,7 +80,12 @@ public final class NodeCypherService implements CypherService {
   private volatile boolean isExiting;
 
   public NodeCypherService(
-      Settings settings, Authenticator authenticator, AuditLog auditLog, MeterRegistry registry) {
+      Settings settings,
+      Authenticator authenticator,
+      List<RequestDispatcher> dispatchers,
+      AuditLog auditLog,
+      MeterRegistry registry) {
+    this.dispatchers = dispatchers;
     this.auditLog = auditLog;
     this.authenticator = authenticator;
     loopCount = settings.get(ServerSettings.EVENT_LOOPS);
@@ -185,6 +192,10 @@ public final class NodeCypherService implements CypherService {
       throw new CypherException(
           ErrorKind.UNAVAILABLE, "This node is stopping; retry on another node");
     }
+  }
+
+  RequestDispatcher getDispatcher(int loopIndex) {
+    return dispatchers.get(loopIndex);
   }
 
   AuditLog getAuditLog() {

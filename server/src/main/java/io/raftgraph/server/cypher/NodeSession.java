@@ -13,6 +13,7 @@ import io.raftgraph.cypher.session.StatementSummary;
 import io.raftgraph.cypher.session.TransactionOptions;
 import io.raftgraph.cypher.transaction.Transaction;
 import io.raftgraph.engine.Engine;
+import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.protocol.v1.AccessRole;
 import io.raftgraph.protocol.v1.ErrorDetail;
@@ -20,7 +21,7 @@ import io.raftgraph.server.audit.AuditCaller;
 import io.raftgraph.server.cypher.store.NativeErrors;
 import io.raftgraph.server.cypher.store.NativeGraph;
 import io.raftgraph.server.security.Principal;
-import java.time.InstantSource;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
@@ -89,6 +90,7 @@ final class NodeSession implements CypherSession {
             new LoopApi(
                 engine,
                 loop,
+                service.getDispatcher(loopIndex),
                 principal,
                 service.getAuditLog(),
                 caller,
@@ -101,7 +103,13 @@ final class NodeSession implements CypherSession {
             options,
             loop,
             graph,
-            new Transaction(graph, InstantSource.system(), random, options.allowPartial()));
+            new Transaction(
+                graph, () -> readClusterTime(engine.getClock()), random, options.allowPartial()));
+  }
+
+  /** Until a majority of the nodes has taken part, the clock may show this node's wall time. */
+  private static Instant readClusterTime(ClusterClock clock) {
+    return Instant.ofEpochMilli(clock.getSynchronizedTimeMs() == 0 ? 0 : clock.getTimeMs());
   }
 
   @Override
@@ -179,11 +187,15 @@ final class NodeSession implements CypherSession {
               }
               consumer.acceptRecord(values);
             });
+    if (!statement.commitsBatches()) {
+      checkAccess();
+    }
     return new StatementSummary(
         statement.isWriting(),
         summary.counters(),
         summary.notifications(),
         statement.isExplain() ? statement.describePlan() : List.of(),
+        current.options().followerReads() ? current.graph().takeLagMs() : null,
         isAutoCommit ? commitTransaction(current, run) : "");
   }
 
@@ -230,7 +242,8 @@ final class NodeSession implements CypherSession {
             text,
             service.createLimits(current.options().timeout()),
             memory,
-            current.transaction()::getBufferedBytes);
+            current.transaction()::getBufferedBytes,
+            this::checkAccess);
     // Published before the check, so that no cancellation is missed.
     currentRun = run;
     if (isCancelled) {

@@ -4,6 +4,7 @@ import com.google.protobuf.MessageLite;
 import io.raftgraph.engine.admission.RequestPriority;
 import io.raftgraph.engine.admission.RequestScheduler;
 import io.raftgraph.engine.admission.ScheduledRequest;
+import io.raftgraph.engine.runtime.Endpoints;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.RequestContext;
 import io.raftgraph.engine.runtime.SharedRound;
@@ -15,10 +16,12 @@ import io.raftgraph.protocol.v1.WriteRequest;
 import io.raftgraph.server.api.RequestDispatcher;
 import io.raftgraph.server.audit.AuditCaller;
 import io.raftgraph.server.audit.AuditLog;
+import io.raftgraph.server.cypher.store.NativeApi;
 import io.raftgraph.server.cypher.store.NativeApi.Reply;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,28 +35,34 @@ final class RequestBatch extends ScheduledRequest {
   private static final byte[] NO_RESPONSE = new byte[0];
 
   private final EngineLoop loop;
+  private final RequestDispatcher dispatcher;
   private final RequestScheduler scheduler;
   private final AuditLog auditLog;
   private final AuditCaller caller;
   private final List<? extends MessageLite> requests;
   private final byte[][] encodedRequests;
+  private final int requestBytes;
   private final boolean isWrite;
   private final long maxResponseBytes;
   private final Reply[] replies;
   private final CompletableFuture<List<Reply>> result = new CompletableFuture<>();
   private @Nullable SharedRound sharedRound;
+  private BooleanSupplier isAbandoned = () -> false;
+  private boolean isAdmitted;
   private int pendingCount;
   private long responseBytes;
 
   /** {@code requests} are one or more reads, or one or more writes. */
   RequestBatch(
       EngineLoop loop,
+      RequestDispatcher dispatcher,
       RequestScheduler scheduler,
       AuditLog auditLog,
       AuditCaller caller,
       List<? extends MessageLite> requests,
       long maxResponseBytes) {
     this.loop = loop;
+    this.dispatcher = dispatcher;
     this.scheduler = scheduler;
     this.auditLog = auditLog;
     this.caller = caller;
@@ -64,6 +73,13 @@ final class RequestBatch extends ScheduledRequest {
     replies = new Reply[pendingCount];
     encodedRequests = new byte[pendingCount][];
     Arrays.setAll(encodedRequests, index -> requests.get(index).toByteArray());
+    requestBytes = Arrays.stream(encodedRequests).mapToInt(encoded -> encoded.length).sum();
+  }
+
+  /** The writes are refused if {@code check} holds when they would start. */
+  RequestBatch setAbandonmentCheck(BooleanSupplier check) {
+    isAbandoned = check;
+    return this;
   }
 
   RequestBatch setSharedRound(@Nullable SharedRound round) {
@@ -77,7 +93,10 @@ final class RequestBatch extends ScheduledRequest {
     loop.execute(
         () -> {
           loop.markActive();
-          if (scheduler.tryStartRequest(this, isWrite)) {
+          isAdmitted = dispatcher.tryAdmitRequest(priority, requestBytes);
+          if (!isAdmitted) {
+            refuseQueued();
+          } else if (scheduler.tryStartRequest(this, isWrite)) {
             startQueued();
           } else {
             scheduler.queueRequest(this);
@@ -88,6 +107,15 @@ final class RequestBatch extends ScheduledRequest {
 
   @Override
   protected void startQueued() {
+    if (isWrite) {
+      // A driver's repeat has other request ids, so a late commit would be applied as well.
+      Endpoints.deferCommand(loop, new StartCheck(), this::runHandlers);
+    } else {
+      runHandlers();
+    }
+  }
+
+  private void runHandlers() {
     for (int index = 0; index < replies.length; index++) {
       Call call = new Call(index);
       if (requests.get(index) instanceof ApplySchemaRequest request) {
@@ -121,8 +149,12 @@ final class RequestBatch extends ScheduledRequest {
 
   @Override
   protected void refuseQueued() {
+    refuseAll(RequestDispatcher.OVERLOADED);
+  }
+
+  private void refuseAll(ErrorDetail error) {
     for (int index = 0; index < replies.length; index++) {
-      recordReply(index, new Reply(NO_RESPONSE, RequestDispatcher.OVERLOADED));
+      recordReply(index, new Reply(NO_RESPONSE, error));
     }
   }
 
@@ -131,8 +163,34 @@ final class RequestBatch extends ScheduledRequest {
       replies[index] = reply;
       if (--pendingCount == 0) {
         scheduler.finishRequest(this);
+        if (isAdmitted) {
+          dispatcher.releaseRequest(requestBytes);
+        }
         result.complete(Arrays.asList(replies));
       }
+    }
+  }
+
+  /** Stands for all writes before they start, so that all or none of them are refused. */
+  private final class StartCheck implements RequestContext {
+    @Override
+    public String getPrincipal() {
+      return caller.principal();
+    }
+
+    @Override
+    public boolean isCancelled() {
+      return isAbandoned.getAsBoolean();
+    }
+
+    @Override
+    public void respond(byte[] encodedResponse, int offset, int length) {
+      throw new IllegalStateException("only a write of the batch can get a response");
+    }
+
+    @Override
+    public void fail(ErrorDetail error) {
+      refuseAll(error);
     }
   }
 
@@ -146,6 +204,11 @@ final class RequestBatch extends ScheduledRequest {
     @Override
     public String getPrincipal() {
       return caller.principal();
+    }
+
+    @Override
+    public int getMaxWriteBytes() {
+      return NativeApi.MAX_WRITE_BYTES;
     }
 
     @Override

@@ -44,6 +44,7 @@ final class StatementRun {
   private final String text;
   private final StatementMemory.Reservation memory;
   private final LongSupplier bufferedBytes;
+  private final Runnable accessCheck;
   private final StatementScheduler.Turn turn;
   private final long startNs = System.nanoTime();
   private final Budget budget;
@@ -59,7 +60,10 @@ final class StatementRun {
   /** The time spent waiting for the client, which the budget's clock leaves out. */
   private long pausedNs;
 
-  /** {@code bufferedBytes} gives the size of the transaction's writes. */
+  /**
+   * {@code bufferedBytes} gives the size of the transaction's writes. {@code accessCheck} throws
+   * once the caller's token is revoked.
+   */
   StatementRun(
       NodeCypherService service,
       EngineLoop loop,
@@ -67,7 +71,9 @@ final class StatementRun {
       String text,
       Limits limits,
       StatementMemory.Reservation memory,
-      LongSupplier bufferedBytes) {
+      LongSupplier bufferedBytes,
+      Runnable accessCheck) {
+    this.accessCheck = accessCheck;
     this.service = service;
     this.engine = service.requireEngine();
     this.loop = loop;
@@ -183,6 +189,7 @@ final class StatementRun {
   }
 
   private void onTimeSliceEnd() {
+    accessCheck.run();
     reserveMemory(peakBytes);
     long ageNs = System.nanoTime() - startNs;
     isMarkedLong |= ageNs - pausedNs > MAX_SHORT_TIME_NS;

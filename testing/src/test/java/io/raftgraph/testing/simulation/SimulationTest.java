@@ -20,6 +20,7 @@ class SimulationTest {
           MessageType.RECLAIM_MEMORY,
           MessageType.BULK_SHARD_READ,
           MessageType.FIND_TIME,
+          MessageType.AWAIT_MIRRORS,
           MessageType.GET_GROUP,
           MessageType.LIST_GROUPS,
           MessageType.LOSS_REPORT,

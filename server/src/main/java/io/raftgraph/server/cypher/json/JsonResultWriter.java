@@ -101,6 +101,9 @@ public final class JsonResultWriter implements ResultConsumer {
           if (!summary.plan().isEmpty()) {
             writeField("plan", summary.plan());
           }
+          if (summary.lagMs() != null) {
+            json.writeNumberField("lag_ms", summary.lagMs());
+          }
           json.writeStringField("bookmark", summary.bookmark());
           json.writeEndObject();
           json.writeRaw('\n');

@@ -1,24 +1,26 @@
 package io.raftgraph.server.cypher.store;
 
+import io.raftgraph.cypher.budget.Budget;
 import io.raftgraph.cypher.error.CypherException;
 import io.raftgraph.cypher.error.ErrorKind;
 import io.raftgraph.cypher.graph.Mutation;
+import io.raftgraph.cypher.transaction.Transaction;
 import io.raftgraph.cypher.value.VertexId;
+import io.raftgraph.graph.mutation.FieldChecks;
 import io.raftgraph.graph.mutation.MutationValidator;
 import io.raftgraph.graph.store.Slice;
+import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.ShardRouting;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.WriteRequest;
 import io.raftgraph.protocol.v1.WriteResponse;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
@@ -41,20 +43,7 @@ final class Commit {
   private static final long MIN_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
 
   private static final long MAX_ATTEMPT_MS = 5000;
-  private static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(50);
-
-  /** Without {@code first_attempt_time_ms}, a late retry could be applied again. */
-  private static final ErrorDetail NO_CLUSTER_TIME =
-      ErrorDetail.newBuilder()
-          .setCode(ErrorCode.UNAVAILABLE)
-          .setMessage("this node has not yet synchronized its clock with the cluster; retry")
-          .build();
-
   private static final int MAX_LISTED_VERTICES = 20;
-
-  /** After these, no attempt with the same request id was applied, or will be. */
-  private static final Set<ErrorCode> FINAL_REFUSALS =
-      Set.of(ErrorCode.CONDITION_FAILED, ErrorCode.INVALID_ARGUMENT, ErrorCode.LIMIT_EXCEEDED);
 
   private enum State {
     NOT_APPLIED("Not applied"),
@@ -78,28 +67,51 @@ final class Commit {
     @Nullable ErrorDetail error;
 
     boolean isRefused() {
-      return error != null && FINAL_REFUSALS.contains(error.getCode());
+      return error != null && Errors.isFinalRejection(error.getCode());
     }
   }
 
   private final NativeApi api;
   private final RandomGenerator random;
   private final Bookmarks bookmarks;
-  private final long deadlineNs;
+  private final RetryPolicy retries;
+  private final Budget budget;
   private final List<Part> parts = new ArrayList<>();
+  private long deadlineNs;
+  private boolean hasStalled;
 
-  Commit(NativeApi api, RandomGenerator random, Bookmarks bookmarks, Duration timeout) {
+  Commit(
+      NativeApi api,
+      RandomGenerator random,
+      Bookmarks bookmarks,
+      RetryPolicy retries,
+      Budget budget) {
     this.api = api;
     this.random = random;
     this.bookmarks = bookmarks;
-    deadlineNs = api.getMonotonicTimeNs() + Math.max(timeout.toNanos(), MIN_TIMEOUT_NS);
+    this.retries = retries;
+    this.budget = budget;
   }
 
   void applyMutations(List<Mutation> mutations) {
+    for (ErrorDetail error = tryCommit(mutations); error != null; error = tryCommit(mutations)) {
+      if (!hasNoEffect()) {
+        throw createFailure(error);
+      }
+      retries.awaitRetry(error, budget);
+    }
+  }
+
+  /** Sends {@code mutations} under new request ids, and returns the first error. */
+  private @Nullable ErrorDetail tryCommit(List<Mutation> mutations) {
+    // Without first_attempt_time_ms, a late retry could be applied again.
     long firstAttemptTimeMs = api.getClusterTimeMs();
     if (firstAttemptTimeMs == 0) {
-      throw NativeErrors.convertError(NO_CLUSTER_TIME);
+      throw Transaction.createClockError();
     }
+    deadlineNs =
+        api.getMonotonicTimeNs() + Math.max(budget.getRemainingTime().toNanos(), MIN_TIMEOUT_NS);
+    parts.clear();
     Collection<Map<Integer, Part>> phases = splitMutations(mutations, firstAttemptTimeMs);
     if (parts.size() > 1) {
       validateParts();
@@ -108,10 +120,11 @@ final class Commit {
       sendPhase(phase.values());
       for (Part part : phase.values()) {
         if (part.error != null) {
-          throw createFailure(part.error);
+          return part.error;
         }
       }
     }
+    return null;
   }
 
   /** Returns each phase's parts by shard. */
@@ -156,7 +169,7 @@ final class Commit {
     return part;
   }
 
-  /** Refuses an invalid mutation before any part is sent. */
+  /** Refuses an invalid mutation or an oversized part before any part is sent. */
   private void validateParts() {
     MutationValidator validator = new MutationValidator();
     try {
@@ -164,21 +177,27 @@ final class Commit {
         for (int i = 0; i < part.mutations.size(); i++) {
           validator.validate(Slice.of(part.request.getMutations(i).toByteArray()), i);
         }
+        FieldChecks.checkSize(
+            "the request", part.request.build().getSerializedSize(), NativeApi.MAX_WRITE_BYTES);
       }
     } catch (RaftGraphException e) {
       throw NativeErrors.convertError(e.getDetail());
     }
   }
 
-  /** Retries until the deadline, unless the whole transaction can still fail without an effect. */
+  /**
+   * Retries until the deadline, unless the whole transaction can still fail without an effect. A
+   * client that has left during a stall may have repeated the transaction and then undone it.
+   */
   private void sendPhase(Collection<Part> phase) {
     List<Part> pending = List.copyOf(phase);
     while (true) {
       long remainingMs = TimeUnit.NANOSECONDS.toMillis(deadlineNs - api.getMonotonicTimeNs());
       int timeoutMs = (int) Math.clamp(remainingMs, MAX_ATTEMPT_MS / 5, MAX_ATTEMPT_MS);
+      List<WriteRequest> requests =
+          pending.stream().map(part -> part.request.setTimeoutMs(timeoutMs).build()).toList();
       List<NativeApi.Reply> replies =
-          api.writeAll(
-              pending.stream().map(part -> part.request.setTimeoutMs(timeoutMs).build()).toList());
+          hasNoEffect() ? api.beginCommit(requests) : api.writeAll(requests);
       for (int i = 0; i < pending.size(); i++) {
         recordReply(pending.get(i), replies.get(i));
       }
@@ -189,13 +208,17 @@ final class Commit {
           || api.getMonotonicTimeNs() - deadlineNs >= 0) {
         return;
       }
-      api.sleep(RETRY_DELAY_NS);
+      api.sleep(RetryPolicy.RETRY_DELAY_NS);
+      if (hasStalled && budget.isCancelled()) {
+        return;
+      }
     }
   }
 
   private void recordReply(Part part, NativeApi.Reply reply) {
     ErrorDetail error = reply.error();
     part.error = error;
+    hasStalled |= Errors.STALL_REFUSAL.equals(error);
     if (error == null) {
       part.state = State.APPLIED;
       bookmarks.add(Messages.parseResponse(reply.response(), WriteResponse.parser()).getBookmark());
@@ -212,11 +235,8 @@ final class Commit {
   }
 
   private CypherException createFailure(ErrorDetail error) {
-    if (hasNoEffect()) {
-      return NativeErrors.convertError(error);
-    }
     String cause =
-        FINAL_REFUSALS.contains(error.getCode())
+        Errors.isFinalRejection(error.getCode())
             ? NativeErrors.convertError(error).getMessage()
             : error.getCode() + ": " + error.getMessage();
     if (parts.size() == 1) {

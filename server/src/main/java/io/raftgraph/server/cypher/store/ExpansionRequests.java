@@ -82,6 +82,9 @@ final class ExpansionRequests {
     vertices.forEach(vertex -> request.addStart(Messages.toMessage(vertex)));
     if (expansion.properties().isEmpty()) {
       request.addAllResponseFields(IDENTITY_FIELDS);
+      if (client.readsFollowers()) {
+        request.addResponseFields("shards");
+      }
       // No names would select all properties, and a strict schema refuses an undeclared name.
       if (!client.isSchemaStrict()) {
         request.addEdgeProperties(DataMapping.KEY);

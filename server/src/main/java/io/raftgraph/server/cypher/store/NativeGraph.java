@@ -36,6 +36,8 @@ import org.jspecify.annotations.Nullable;
 public final class NativeGraph implements Graph {
   private final NativeApi api;
   private final Bookmarks bookmarks;
+  private final RetryPolicy retries;
+  private final InHalfWaits inHalves;
   private final ReadClient client;
   private final SchemaNames schemaNames;
   private final RandomGenerator random;
@@ -45,13 +47,40 @@ public final class NativeGraph implements Graph {
     this.api = api;
     this.random = random;
     bookmarks = new Bookmarks(options.bookmarks());
-    client = new ReadClient(api, options, bookmarks);
+    retries = new RetryPolicy(api);
+    inHalves = new InHalfWaits(api.getShardCount());
+    client = new ReadClient(api, options, bookmarks, retries, inHalves);
     schemaNames = new SchemaNames(api, client);
   }
 
   /** Returns a bookmark of the received bookmarks and all writes so far, or the empty string. */
   public String getBookmark() {
     return bookmarks.getMerged();
+  }
+
+  /** Returns an upper bound on the age of the data that was read since the last call. */
+  public long takeLagMs() {
+    return client.takeLagMs();
+  }
+
+  @Override
+  public void beginStatement(boolean isDeleting) {
+    inHalves.beginStatement(isDeleting);
+  }
+
+  @Override
+  public void recordMatch(VertexId id) {
+    inHalves.recordMatch(id);
+  }
+
+  @Override
+  public void recordMatch(EdgeId id) {
+    inHalves.recordMatch(id);
+  }
+
+  @Override
+  public void finishStatement(boolean hasWrites, Budget budget) {
+    client.awaitMirrors(inHalves.finishStatement(hasWrites), budget);
   }
 
   @Override
@@ -196,6 +225,7 @@ public final class NativeGraph implements Graph {
 
   @Override
   public void write(List<Mutation> mutations, Budget budget) {
-    new Commit(api, random, bookmarks, budget.getRemainingTime()).applyMutations(mutations);
+    new Commit(api, random, bookmarks, retries, budget).applyMutations(mutations);
+    retries.markCommitted();
   }
 }

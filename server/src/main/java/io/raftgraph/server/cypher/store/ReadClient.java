@@ -1,14 +1,21 @@
 package io.raftgraph.server.cypher.store;
 
 import com.google.protobuf.MessageLite;
+import com.google.protobuf.WireFormat;
 import io.raftgraph.cypher.budget.Budget;
 import io.raftgraph.cypher.graph.PropertySelection;
 import io.raftgraph.cypher.session.TransactionOptions;
+import io.raftgraph.engine.wire.proto.AwaitMirrorsRequest;
+import io.raftgraph.engine.wire.proto.AwaitMirrorsResponse;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.Consistency;
 import io.raftgraph.protocol.v1.GetRequest;
+import io.raftgraph.protocol.v1.GetResponse;
+import io.raftgraph.protocol.v1.GetSchemaRequest;
 import io.raftgraph.protocol.v1.ScanVerticesRequest;
+import io.raftgraph.protocol.v1.ShardRead;
 import io.raftgraph.protocol.v1.TraverseRequest;
+import io.raftgraph.protocol.wire.WireReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -28,8 +35,18 @@ final class ReadClient {
   private final Consistency consistency;
   private final @Nullable Long maxLagMs;
   private final Bookmarks bookmarks;
+  private final RetryPolicy retries;
+  private final InHalfWaits inHalves;
+  private long lagMs;
 
-  ReadClient(NativeApi api, TransactionOptions options, Bookmarks bookmarks) {
+  ReadClient(
+      NativeApi api,
+      TransactionOptions options,
+      Bookmarks bookmarks,
+      RetryPolicy retries,
+      InHalfWaits inHalves) {
+    this.retries = retries;
+    this.inHalves = inHalves;
     this.api = api;
     this.bookmarks = bookmarks;
     // No bookmark covers several histories, but a leader read needs none.
@@ -83,17 +100,67 @@ final class ReadClient {
     for (int start = 0; start < requests.size(); start += MAX_BATCH_SIZE) {
       var batch = requests.subList(start, Math.min(requests.size(), start + MAX_BATCH_SIZE));
       budget.countSteps((long) STEPS_PER_REQUEST * batch.size());
-      try {
-        for (byte[] response : api.readAll(batch, budget)) {
-          responses.add(response);
-          responseBytes += response.length;
-        }
-      } catch (RaftGraphException e) {
-        throw NativeErrors.convertError(e.getDetail());
+      awaitMirrors(inHalves.prepareReads(batch), budget);
+      List<byte[]> batchResponses = sendBatch(batch, budget);
+      for (int index = 0; index < batch.size(); index++) {
+        byte[] response = batchResponses.get(index);
+        responses.add(response);
+        responseBytes += response.length;
+        recordLag(batch.get(index), response);
       }
       budget.checkAllocation(2.0 * responseBytes);
     }
     return responses;
+  }
+
+  /** Does nothing if {@code request} is null. */
+  void awaitMirrors(@Nullable AwaitMirrorsRequest request, Budget budget) {
+    if (request != null) {
+      byte[] response = sendBatch(List.of(request), budget).getFirst();
+      String bookmark =
+          Messages.parseResponse(response, AwaitMirrorsResponse.parser()).getBookmark();
+      if (!bookmark.isEmpty()) {
+        bookmarks.add(bookmark);
+      }
+    }
+  }
+
+  boolean readsFollowers() {
+    return consistency == Consistency.FOLLOWER;
+  }
+
+  /** Returns the highest {@code lag_ms} of the reads since the last call. */
+  long takeLagMs() {
+    long result = lagMs;
+    lagMs = 0;
+    return result;
+  }
+
+  private List<byte[]> sendBatch(List<? extends MessageLite> batch, Budget budget) {
+    while (true) {
+      try {
+        return api.readAll(batch, budget);
+      } catch (RaftGraphException e) {
+        retries.awaitRetry(e.getDetail(), budget);
+      }
+    }
+  }
+
+  private void recordLag(MessageLite request, byte[] response) {
+    if (!readsFollowers() || request instanceof GetSchemaRequest) {
+      return;
+    }
+    WireReader input = new WireReader(response);
+    while (input.hasRemaining()) {
+      int tag = input.readVarint32();
+      // The responses of all reads of the graph have this field number.
+      if (WireFormat.getTagFieldNumber(tag) == GetResponse.SHARDS_FIELD_NUMBER) {
+        long shardLagMs = input.readMessage(ShardRead.parser()).getLagMs();
+        lagMs = Math.max(lagMs, shardLagMs < 0 ? Long.MAX_VALUE : shardLagMs);
+      } else {
+        input.skipField(tag);
+      }
+    }
   }
 
   private String getBookmark() {
