@@ -1,6 +1,7 @@
 package io.raftgraph.engine.background;
 
 import io.raftgraph.engine.background.BackgroundScheduler.Priority;
+import io.raftgraph.engine.runtime.Caller;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Platform;
 import java.time.Duration;
@@ -103,9 +104,43 @@ public final class BackgroundQueue {
     return urgentTasks.size() + tasks.size();
   }
 
-  /** Runs {@code action}, which must not be waiting already, in a later task of {@code loop}. */
+  /**
+   * Runs {@code action}, which must not be waiting already, in a later task of {@code loop}. The
+   * caller bounds its waiting tasks; work for a peer or a client uses one of the next two methods.
+   */
   public void submitTask(EngineLoop loop, long byteCount, Runnable action) {
     addTask(tasks, new Task(loop, byteCount, action));
+  }
+
+  /**
+   * Like {@link #submitTask}, for work that answers {@code caller}. It is dropped if the caller has
+   * gone by then. Not for a serial queue.
+   */
+  public void submitCall(EngineLoop loop, long byteCount, Caller caller, Runnable action) {
+    Runnable task =
+        () -> {
+          if (caller.leaveQueue()) {
+            action.run();
+          } else {
+            correctTaskBytes(loop, byteCount, 0);
+          }
+        };
+    if (caller.tryEnterQueue(() -> true, () -> cancelTask(task))) {
+      submitTask(loop, byteCount, task);
+    }
+  }
+
+  /** Like {@link #submitTask}, but runs {@code onTimeout} instead after {@code timeoutNs}. */
+  public void submitTaskWithTimeout(
+      EngineLoop loop, long byteCount, Runnable action, long timeoutNs, Runnable onTimeout) {
+    submitTask(loop, byteCount, action);
+    loop.schedule(
+        timeoutNs,
+        () -> {
+          if (cancelTask(action)) {
+            onTimeout.run();
+          }
+        });
   }
 
   /** Like {@link #submitTask}, but ahead of the tasks of that method. */
@@ -249,7 +284,10 @@ public final class BackgroundQueue {
   private void refillBucket() {
     long elapsedNs = platform.getMonotonicTimeNs() - refillTimeNs;
     double bytesPerNs = getRate() / 1e9;
-    availableBytes = Math.min(availableBytes + elapsedNs * bytesPerNs, BURST_NS * bytesPerNs);
+    double refilledBytes = Math.min(availableBytes + elapsedNs * bytesPerNs, BURST_NS * bytesPerNs);
+    // Waiting tasks keep a refund beyond the burst, because its charge has already delayed them.
+    availableBytes =
+        getWaitingCount() > 0 ? Math.max(availableBytes, refilledBytes) : refilledBytes;
     refillTimeNs += elapsedNs;
     if (getWaitingCount() > 0) {
       backlogNs += elapsedNs;

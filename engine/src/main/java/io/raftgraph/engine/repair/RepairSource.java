@@ -362,13 +362,11 @@ public final class RepairSource implements ReplicaListener {
                       reply.write(caller.reply());
                     },
                     _ -> caller.redirect());
-    budgets.sending.submitTask(loop, expectedBytes, send);
-    loop.schedule(
+    budgets.sending.submitTaskWithTimeout(
+        loop,
+        expectedBytes,
+        send,
         MAX_QUEUE_TIME_NS,
-        () -> {
-          if (budgets.sending.cancelTask(send)) {
-            caller.fail(ErrorCode.OVERLOADED, "the node has spent its repair.rate");
-          }
-        });
+        () -> caller.fail(ErrorCode.OVERLOADED, "the node has spent its repair.rate"));
   }
 }

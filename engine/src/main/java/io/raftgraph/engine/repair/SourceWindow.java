@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
  * <p>A reply that times out still occupies the link, so the number of requests in flight must fit
  * the link's rate, and the timeout must fit the transfer time of one reply. Owned by that loop.
  */
-final class SourceWindow {
+public final class SourceWindow {
   private static final int INITIAL_SIZE = 4;
   private static final long TARGET_LATENCY_NS = TimeUnit.SECONDS.toNanos(1);
   private static final long MIN_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
@@ -62,7 +62,7 @@ final class SourceWindow {
                 Math.min(minLifetimeNs << Math.max(0, slowCount - 1), MAX_DOUBLED_LIFETIME_NS));
   }
 
-  long getTimeoutNs() {
+  public long getTimeoutNs() {
     return timeoutNs;
   }
 
@@ -70,12 +70,12 @@ final class SourceWindow {
    * Runs {@code send} once the window has a free slot, or {@code onTimeout} if an earlier request
    * times out first. After {@code send}, call one of the methods that release the slot.
    */
-  void submitRequest(Runnable send, Runnable onTimeout) {
+  public void submitRequest(Runnable send, Runnable onTimeout) {
     waitingRequests.add(new WaitingRequest(send, onTimeout));
     sendWaitingRequests();
   }
 
-  void releaseAfterReply(long latencyNs) {
+  public void releaseAfterReply(long latencyNs) {
     if (latencyNs > TARGET_LATENCY_NS) {
       size = Math.max(1, size - 0.5);
     } else if (!waitingRequests.isEmpty()) {
@@ -87,7 +87,7 @@ final class SourceWindow {
   }
 
   /** {@code expiredTimeoutNs} is the timeout with which the request was sent. */
-  void releaseAfterTimeout(long expiredTimeoutNs) {
+  public void releaseAfterTimeout(long expiredTimeoutNs) {
     size = Math.max(1, size / 2);
     timeoutNs = Math.clamp(2 * expiredTimeoutNs, timeoutNs, MAX_TIMEOUT_NS);
     List<WaitingRequest> failedRequests = List.copyOf(waitingRequests);
@@ -97,7 +97,7 @@ final class SourceWindow {
   }
 
   /** Releases the slot of a request whose result says nothing about the link. */
-  void releaseSlot() {
+  public void releaseSlot() {
     inFlightCount--;
     sendWaitingRequests();
   }

@@ -5,6 +5,7 @@ import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.wire.WireWriter;
+import java.util.function.BooleanSupplier;
 
 /**
  * The return address of one attempt of a {@link ShardCall}. It may be kept, and is answered once,
@@ -22,6 +23,7 @@ public final class Caller {
   private final long callId;
   private final int attempt;
   private final boolean isBulk;
+  private boolean isQueued;
 
   Caller(
       EngineLoop loop,
@@ -46,6 +48,52 @@ public final class Caller {
 
   public int getShard() {
     return shard;
+  }
+
+  /**
+   * Registers this attempt as waiting in a queue, until it is answered or {@link #leaveQueue} is
+   * called. Every handler that can wait for longer than a second behind other calls does this. See
+   * {@link QueuedCalls}.
+   *
+   * @param isQueueAdvancing while this is true, the caller neither repeats the call nor tries
+   *     another replica
+   * @param onDropped removes the work from its queue; the attempt then needs no answer
+   * @return false if the attempt was refused, and needs neither work nor another answer
+   */
+  public boolean tryEnterQueue(BooleanSupplier isQueueAdvancing, Runnable onDropped) {
+    isQueued = loop.getCalls().getQueuedCalls().tryAddCall(this, isQueueAdvancing, onDropped);
+    return isQueued;
+  }
+
+  /** Ends {@link #tryEnterQueue}. Returns false if the attempt was dropped meanwhile. */
+  public boolean leaveQueue() {
+    boolean wasQueued = isQueued;
+    if (wasQueued) {
+      isQueued = false;
+      loop.getCalls().getQueuedCalls().removeCall(this);
+    }
+    return wasQueued;
+  }
+
+  /** Returns false before feature level 2 for another node, which then waits for 2 s at most. */
+  public boolean acceptsNotices() {
+    return loop.getCalls().getQueuedCalls().supportsNotices(nodeId);
+  }
+
+  QueuedCalls.Key getKey() {
+    return new QueuedCalls.Key(nodeId, loopIndex, callId);
+  }
+
+  int getAttempt() {
+    return attempt;
+  }
+
+  void sendQueuedNotice() {
+    loop.getMessenger()
+        .sendToLoop(nodeId, loopIndex, MessageType.CALL_QUEUED)
+        .writeLong(callId)
+        .writeVarint(attempt)
+        .writeVarint(shard);
   }
 
   /** Starts the reply and returns the writer for its body; see {@link Messenger}. */
@@ -97,6 +145,7 @@ public final class Caller {
   }
 
   private WireWriter beginAnswer(int status, boolean usesBulkLink) {
+    leaveQueue();
     return loop.getMessenger()
         .send(nodeId, ~loopIndex, MessageType.REPLY, usesBulkLink)
         .writeLong(callId)

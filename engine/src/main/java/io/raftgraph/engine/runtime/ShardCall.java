@@ -29,6 +29,10 @@ public abstract class ShardCall {
   int unansweredCount;
   int nodeId;
   boolean isAwaitingReply;
+
+  /** Whether the receiver has reported the latest attempt as queued. */
+  boolean isQueued;
+
   @Nullable ErrorDetail lastRefusal;
 
   /** Creates a call from callbacks. Hot paths extend this class instead. */
@@ -60,6 +64,12 @@ public abstract class ShardCall {
 
   /** Handles the handler's error, or NO_QUORUM or UNAVAILABLE if no replica answered in time. */
   protected abstract void onFailure(ErrorDetail error);
+
+  /**
+   * Called several times a second while the call waits in a queue that advances. A call that may
+   * wait beyond its deadline uses {@link ShardCalls#extendDeadline}.
+   */
+  protected void onQueued() {}
 
   /** Returns the node of the latest attempt. */
   public final int getNodeId() {

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Request and reply between loops. Follows redirects, and retries after a disconnect, a leader
- * change or silence, until the call's deadline. Owned by one loop.
+ * change or silence, until the call's deadline. An attempt that waits in the receiver's {@link
+ * QueuedCalls} is not silent, and is cancelled there once it is not needed. Owned by one loop.
  */
 public final class ShardCalls {
   private static final long SCAN_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -38,6 +39,7 @@ public final class ShardCalls {
   private final Topology topology;
   private final @Nullable Registration[] registrations = new Registration[MessageType.ID_LIMIT];
   private final PendingCalls pendingCalls;
+  private final QueuedCalls queuedCalls;
   private final @Nullable Outage[] outages;
 
   private boolean isScanScheduled;
@@ -47,6 +49,8 @@ public final class ShardCalls {
     this.topology = loop.getTopology();
     this.outages = new Outage[topology.getMetadataShard() + 1];
     this.pendingCalls = new PendingCalls(loop.getRandom().nextLong());
+    this.queuedCalls = new QueuedCalls(loop);
+    loop.getMessenger().register(MessageType.CALL_QUEUED, this::onQueuedNotice);
     loop.getMessenger().register(MessageType.CALL, this::onRequest);
     loop.getMessenger().register(MessageType.REPLY, (_, _, _, body) -> onAnswer(body));
     topology.addListener(
@@ -65,6 +69,7 @@ public final class ShardCalls {
 
           @Override
           public void onPeerDisconnected(int nodeId) {
+            queuedCalls.dropCallsOf(nodeId);
             retryCalls(Long.MAX_VALUE, call -> call.isAwaitingReply && call.nodeId == nodeId);
           }
         });
@@ -128,7 +133,20 @@ public final class ShardCalls {
   public void cancel(ShardCall call) {
     if (pendingCalls.find(call.id) != null) {
       pendingCalls.remove(call);
+      cancelQueuedAttempt(call);
     }
+  }
+
+  /** Moves the deadline of {@code call}, which must be pending, because it makes progress. */
+  public void extendDeadline(ShardCall call, long deadlineNs) {
+    call.deadlineNs = Math.max(call.deadlineNs, deadlineNs);
+    if (call.isAwaitingReply) {
+      pendingCalls.setDueTime(call, getRetryTimeNs(call));
+    }
+  }
+
+  QueuedCalls getQueuedCalls() {
+    return queuedCalls;
   }
 
   private void start(
@@ -144,6 +162,7 @@ public final class ShardCalls {
   }
 
   private void sendAttempt(ShardCall call) {
+    cancelQueuedAttempt(call);
     call.nodeId = chooseNode(call);
     call.attemptCount++;
     call.isAwaitingReply = topology.isConnected(call.nodeId);
@@ -151,18 +170,52 @@ public final class ShardCalls {
       pendingCalls.setDueTime(call, loop.getNowNs());
       return;
     }
-    pendingCalls.setDueTime(
-        call,
-        call.target == ShardCall.Target.NODE
-            ? call.deadlineNs
-            : loop.getNowNs() + (FIRST_ATTEMPT_TIMEOUT_NS << Math.min(call.unansweredCount, 3)));
     call.unansweredCount++;
+    pendingCalls.setDueTime(call, getRetryTimeNs(call));
     call.writeRequest(
         loop.getMessenger()
             .send(call.nodeId, call.shard, MessageType.CALL, call.type.isBulk())
             .writeLong(call.id)
             .writeVarint(call.attemptCount)
             .writeByte(call.type.id()));
+  }
+
+  /** Returns when the latest attempt has been silent for too long, if it stays silent from now. */
+  private long getRetryTimeNs(ShardCall call) {
+    return call.target == ShardCall.Target.NODE
+        ? call.deadlineNs
+        : loop.getNowNs() + (FIRST_ATTEMPT_TIMEOUT_NS << Math.min(call.unansweredCount - 1, 3));
+  }
+
+  private void onQueuedNotice(int senderNode, int senderLoop, int address, WireReader body) {
+    long callId = body.readLong();
+    int attempt = body.readVarint32();
+    int shard = body.readVarint32();
+    ShardCall call = pendingCalls.find(callId);
+    if (call == null || attempt != call.attemptCount) {
+      sendCancellation(senderNode, shard, callId, attempt);
+    } else if (call.isAwaitingReply) {
+      call.isQueued = true;
+      pendingCalls.setDueTime(call, getRetryTimeNs(call));
+      call.onQueued();
+    }
+  }
+
+  /** An attempt that is not known to be queued is cancelled in answer to its first notice. */
+  private void cancelQueuedAttempt(ShardCall call) {
+    if (call.isQueued) {
+      call.isQueued = false;
+      sendCancellation(call.nodeId, call.shard, call.id, call.attemptCount);
+    }
+  }
+
+  private void sendCancellation(int nodeId, int shard, long callId, int attempt) {
+    if (queuedCalls.supportsNotices(nodeId) && topology.isConnected(nodeId)) {
+      loop.getMessenger()
+          .sendToShard(nodeId, shard, MessageType.CANCEL_CALL)
+          .writeLong(callId)
+          .writeVarint(attempt);
+    }
   }
 
   private int chooseNode(ShardCall call) {
@@ -238,6 +291,7 @@ public final class ShardCalls {
 
   private void onRedirect(ShardCall call, WireReader body) {
     call.isAwaitingReply = false;
+    call.isQueued = false;
     if (!body.readBoolean()) {
       call.unansweredCount--;
     }
@@ -311,6 +365,7 @@ public final class ShardCalls {
 
   private void fail(ShardCall call) {
     pendingCalls.remove(call);
+    cancelQueuedAttempt(call);
     if (call.lastRefusal != null) {
       call.onFailure(call.lastRefusal);
     } else if (call.target == ShardCall.Target.LEADER

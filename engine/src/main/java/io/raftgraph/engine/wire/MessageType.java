@@ -227,6 +227,11 @@ public enum MessageType {
 
   // Overload control: 130-139
 
+  /** The attempt of a call waits in a queue that advances; see {@code QueuedCalls}. */
+  CALL_QUEUED(135, 2, fields("callId:long attempt:varint shard:varint"), Flag.UNPROBED),
+  /** The caller no longer waits for that attempt. */
+  CANCEL_CALL(136, 2, fields("callId:long attempt:varint"), Flag.UNPROBED),
+
   // Feature levels: 140-149
 
   /** The reply follows when the promise is durable. */

@@ -63,6 +63,19 @@ class BackgroundQueueTest {
   }
 
   @Test
+  void lateRefundStartsTheTasksThatItsChargeHasDelayed() {
+    queue.submitTask(loop, 10_000, createTask("overestimated"));
+    for (int count = 0; count < 10; count++) {
+      queue.submitTask(loop, 100, createTask("delayed"));
+    }
+    runCycles(460);
+    queue.correctTaskBytes(loop, 10_000, 10);
+    runCycles(2);
+
+    assertThat(startedTasks).filteredOn("delayed"::equals).hasSize(5);
+  }
+
+  @Test
   void urgentTaskStartsFirstAndCancelledTaskCostsNothing() {
     Runnable cancelledTask = createTask("cancelled");
     Runnable normalTask = createTask("normal");

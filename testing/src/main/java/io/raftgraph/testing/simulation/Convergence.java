@@ -23,7 +23,6 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,38 +47,13 @@ final class Convergence {
     BooleanSupplier hasConverged =
         () -> clients.getPendingCount() == 0 && unmetConditions.get().isEmpty();
 
-    Map<SimulatedProcess, Double> sentBytesBefore =
-        cluster.getProcesses().stream()
-            .collect(Collectors.toMap(process -> process, Convergence::getRepairSentBytes));
-    if (!scheduler.runUntil(hasConverged, PROGRESS_TIMEOUT_NS)
-        && !scheduler.runUntil(hasConverged, computePacingDelayNs(cluster, sentBytesBefore))) {
+    if (!scheduler.runUntil(hasConverged, PROGRESS_TIMEOUT_NS)) {
       throw new PromiseViolation(
           "progress",
           clients.getPendingCount(),
           "requests are pending, and",
           unmetConditions.get());
     }
-  }
-
-  /**
-   * Returns the time that the busiest source has needed for its bytes at half of {@code
-   * repair.rate}, which a source reached at 64 KiB/s
-   * (journal/bugs/simulator-timeout-ignores-repair-rate.md). It is next to nothing unless that rate
-   * is the limit.
-   */
-  private static long computePacingDelayNs(
-      SimulatedCluster cluster, Map<SimulatedProcess, Double> sentBytesBefore) {
-    double maxSeconds = 0;
-    for (SimulatedProcess process : cluster.getProcesses()) {
-      long rate = process.getEngine().getNode().getConfig().settings().get(RepairSettings.RATE);
-      double sentBytes = getRepairSentBytes(process) - sentBytesBefore.getOrDefault(process, 0.0);
-      maxSeconds = Math.max(maxSeconds, 2 * sentBytes / rate);
-    }
-    return Math.min(PROGRESS_TIMEOUT_NS, (long) (maxSeconds * Scheduler.SECOND_NS));
-  }
-
-  private static double getRepairSentBytes(SimulatedProcess process) {
-    return process.getMeterRegistry().counter("raftgraph.repair.sent.bytes").count();
   }
 
   /** Runs until each node that may have a damaged file has had the time to scrub its files. */

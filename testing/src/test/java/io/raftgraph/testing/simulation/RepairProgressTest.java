@@ -85,6 +85,25 @@ class RepairProgressTest {
     assertThat(getCounter("backfilled.segments")).isGreaterThan(800);
   }
 
+  /** Each request is first charged as a whole chunk, and most of that is refunded. */
+  @Test
+  void sourceWithASlowDiskUsesAllOfALowRate() {
+    startCluster(Map.of("log.segment.size", "1KiB", "repair.rate", "64KiB"));
+    stopReceiver();
+    for (int index = 0; index < 40; index++) {
+      writeVertices(20, 1, 500);
+      writeVertices(1, 1, VALUE_BYTES);
+    }
+    checkpointSources();
+    cluster.getMachines().forEach(machine -> machine.diskDelayNs = 40 * MILLISECOND_NS);
+    startReceiver();
+    long startNs = scheduler.getNowNs();
+
+    runUntil(this::hasConverged, 60);
+    double elapsedSeconds = (double) (scheduler.getNowNs() - startNs) / SECOND_NS;
+    assertThat(getCounter("received.bytes") / elapsedSeconds).isGreaterThan(0.85 * (64 << 10));
+  }
+
   @Test
   void backfillKeepsItsRateAfterTheOffsetsOfTheLogRestarted() {
     startCluster(Map.of("log.segment.size", "64KiB", "repair.backfill.rate", "2MiB"));

@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Message;
 import io.raftgraph.protocol.v1.AcknowledgeRequest;
+import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.protocol.v1.DescribeGroupRequest;
 import io.raftgraph.protocol.v1.DescribeGroupResponse;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.JoinGroupRequest;
 import io.raftgraph.protocol.v1.JoinGroupResponse;
 import io.raftgraph.protocol.v1.LeaveGroupRequest;
+import io.raftgraph.protocol.v1.NodeInfo;
 import io.raftgraph.protocol.v1.PutVertex;
 import io.raftgraph.protocol.v1.SubscribeRequest;
 import io.raftgraph.protocol.v1.WriteRequest;
@@ -18,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 
 /** A simulated cluster of one shard without random faults, and the calls of its consumers. */
@@ -29,6 +32,21 @@ final class ScriptedStreams implements AutoCloseable {
   final SimulatedCluster cluster;
 
   ScriptedStreams(int nodeCount, Map<String, String> settings) {
+    this(nodeCount, settings, SimulatedCluster::createDefaultMap);
+  }
+
+  ScriptedStreams(int nodeCount, Map<String, String> settings, int featureLevel) {
+    this(
+        nodeCount,
+        settings,
+        (cluster, nodes) ->
+            cluster.createDefaultMap(nodes).toBuilder().setFeatureLevel(featureLevel).build());
+  }
+
+  private ScriptedStreams(
+      int nodeCount,
+      Map<String, String> settings,
+      BiFunction<SimulatedCluster, List<NodeInfo>, ClusterMap> createMap) {
     Profile profile =
         new Profile(
             nodeCount,
@@ -41,7 +59,7 @@ final class ScriptedStreams implements AutoCloseable {
             SECOND_NS,
             List.of(),
             settings);
-    cluster = new SimulatedCluster(scheduler, profile, new Coverage());
+    cluster = new SimulatedCluster(scheduler, profile, new Coverage(), createMap);
     scheduler.runFor(2 * SECOND_NS);
   }
 

@@ -4,6 +4,7 @@ import io.raftgraph.engine.clock.UptimeClock;
 import io.raftgraph.engine.index.coverage.PartCoverage;
 import io.raftgraph.engine.index.coverage.Rounds;
 import io.raftgraph.engine.index.message.FeedProbe;
+import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Node;
 import io.raftgraph.engine.runtime.Platform;
 import io.raftgraph.graph.schema.IndexLayout;
@@ -71,12 +72,15 @@ public final class LiveIndex {
     incarnation = node.getControlLoop().getRandom().nextLong();
     referenceCount = new AtomicInteger(node.getLoops().size());
     long historyId = node.getControlLoop().getTopology().getClusterMap().getHistoryId();
+    List<PageFetcher> fetchers = node.getLoops().stream().map(PageFetcher::new).toList();
     for (int shard = 0; shard < index.getShardCount(); shard++) {
+      EngineLoop loop = node.getShardLoop(shard);
       ShardPart part = new ShardPart(shard, index, votersVersion::incrementAndGet);
       parts.add(part);
       files.add(new PartFile(platform.getFileSystem(), index, shard, historyId, this::isFed));
       suppliers.add(
-          new PartSupplier(node.getShardLoop(shard), uptime, this, part, files.getLast()));
+          new PartSupplier(
+              loop, fetchers.get(loop.getIndex()), uptime, this, part, files.getLast()));
     }
     prober = new Prober(node.getLoops().getLast(), this, rounds);
   }

@@ -11,14 +11,11 @@ import io.raftgraph.engine.index.message.SnapshotRequest;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Platform;
 import io.raftgraph.engine.runtime.RecoveryPlans;
-import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.index.PartLoader;
 import io.raftgraph.index.PartWriter;
 import io.raftgraph.protocol.v1.ErrorCode;
-import io.raftgraph.protocol.v1.ErrorDetail;
-import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -37,7 +34,6 @@ import org.slf4j.LoggerFactory;
  */
 final class PartSupplier {
   private static final Logger LOG = LoggerFactory.getLogger(PartSupplier.class);
-  private static final long CALL_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
   private static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private static final long FAILURE_DELAY_NS = TimeUnit.SECONDS.toNanos(5);
@@ -55,6 +51,7 @@ final class PartSupplier {
   private static final long CATCH_UP_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
 
   private final EngineLoop loop;
+  private final PageFetcher fetcher;
   private final UptimeClock uptime;
   private final LiveIndex live;
   private final ShardPart part;
@@ -78,8 +75,15 @@ final class PartSupplier {
   private long installTimeNs;
   private Runnable onTransferEnded = () -> {};
 
-  PartSupplier(EngineLoop loop, UptimeClock uptime, LiveIndex live, ShardPart part, PartFile file) {
+  PartSupplier(
+      EngineLoop loop,
+      PageFetcher fetcher,
+      UptimeClock uptime,
+      LiveIndex live,
+      ShardPart part,
+      PartFile file) {
     this.loop = loop;
+    this.fetcher = fetcher;
     this.uptime = uptime;
     this.live = live;
     this.part = part;
@@ -307,36 +311,32 @@ final class PartSupplier {
       Consumer<WireWriter> request,
       BiConsumer<Integer, byte[]> onReply,
       Consumer<ErrorCode> onFailure) {
-    ShardCall call =
-        new ShardCall() {
-          @Override
-          protected void writeRequest(WireWriter output) {
-            request.accept(output);
-          }
-
-          @Override
-          protected void onReply(WireReader reply) {
-            isSourceMissing = false;
-            live.getCounters().fetchedBytes().increment(reply.remaining());
-            if (canContinue()) {
-              onReply.accept(getNodeId(), reply.readRaw(reply.remaining()));
-            } else {
-              onFailure.accept(ErrorCode.UNAVAILABLE);
-            }
-          }
-
-          @Override
-          protected void onFailure(ErrorDetail error) {
-            // A part that has just caught up still awaits its first reports.
-            isSourceMissing =
-                error.getCode() != LogRequest.NEEDS_SNAPSHOT
-                    && loop.getNowNs() - installTimeNs > STALL_TIMEOUT_NS;
-            retryTimeNs = loop.getNowNs() + RETRY_DELAY_NS;
-            onFailure.accept(canContinue() ? error.getCode() : ErrorCode.UNAVAILABLE);
-          }
-        };
-    loop.getCalls()
-        .callNodeThenAnyReplica(firstNode, shard, type, loop.getNowNs() + CALL_TIMEOUT_NS, call);
+    fetcher.fetchPage(
+        firstNode,
+        new PageFetcher.Request(
+            shard,
+            type,
+            request,
+            this::canContinue,
+            (sourceNode, reply) -> {
+              isSourceMissing = false;
+              live.getCounters().fetchedBytes().increment(reply.remaining());
+              if (canContinue()) {
+                onReply.accept(sourceNode, reply.readRaw(reply.remaining()));
+              } else {
+                onFailure.accept(ErrorCode.UNAVAILABLE);
+              }
+            },
+            code -> {
+              if (canContinue()) {
+                // A part that has just caught up still awaits its first reports.
+                isSourceMissing =
+                    code != LogRequest.NEEDS_SNAPSHOT
+                        && loop.getNowNs() - installTimeNs > STALL_TIMEOUT_NS;
+              }
+              retryTimeNs = Math.max(retryTimeNs, loop.getNowNs() + RETRY_DELAY_NS);
+              onFailure.accept(canContinue() ? code : ErrorCode.UNAVAILABLE);
+            }));
   }
 
   /** Runs {@code step}, which uses {@code writer}, in the background. */

@@ -166,9 +166,10 @@ public final class HistoryHandler {
 
     /** {@code task} must end with {@link #refuse} or {@link #run}. */
     void submit(int minEpoch, Runnable task) {
-      queue.submitTask(
+      queue.submitCall(
           loop,
           pageBytes,
+          caller,
           () -> {
             if (replica.isCurrent()
                 && !replica.getRaft().isRepairing()

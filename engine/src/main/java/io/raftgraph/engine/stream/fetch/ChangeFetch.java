@@ -2,7 +2,6 @@ package io.raftgraph.engine.stream.fetch;
 
 import io.raftgraph.engine.runtime.Caller;
 import io.raftgraph.engine.shard.Replica;
-import io.raftgraph.engine.stream.StreamCalls;
 import io.raftgraph.engine.stream.StreamErrors;
 import io.raftgraph.engine.stream.fetch.FetchReply.Progress;
 import io.raftgraph.graph.store.Slice;
@@ -17,14 +16,14 @@ import org.slf4j.LoggerFactory;
  * One fetch of changes on a replica. It reads the tail cache or one block of history. At the end of
  * the log it waits for a change or its deadline. Only applied, and so committed, entries are read.
  */
-final class ChangeFetch implements HistoryReader.Read {
+final class ChangeFetch {
   private static final Logger LOG = LoggerFactory.getLogger(ChangeFetch.class);
 
   /**
    * Each batch from a larger block waits in the history queue and pays for its own changes. Paying
-   * for the block at once would keep the other readers waiting beyond their timeouts.
+   * for the block at once would stop the other readers for long, again after each eviction.
    */
-  private static final int LARGE_BLOCK_BYTES = 256 << 10;
+  private static final int LARGE_BLOCK_BYTES = 2 * LogReads.MAX_READ_BYTES;
 
   private final FetchService service;
   private final ShardFeed feed;
@@ -100,10 +99,10 @@ final class ChangeFetch implements HistoryReader.Read {
     if (block == null) {
       return false;
     }
-    if (historyBlock != null) {
+    if (historyBlock != null && findAnyCachedBlock() == null) {
       service.getHistoryCache().putBlock(replica.getShard(), block);
-      historyBlock = null;
     }
+    historyBlock = null;
     for (; block != null && !scanner.isFull(); block = findCachedBlock()) {
       long startBytes = scanner.getPassedBytes();
       scanner.scanBlock(block, output);
@@ -115,19 +114,22 @@ final class ChangeFetch implements HistoryReader.Read {
   }
 
   private @Nullable EntryBlock findCachedBlock() {
-    EntryBlock block =
-        service.getHistoryCache().findBlock(replica.getShard(), scanner.getNextIndex());
+    EntryBlock block = findAnyCachedBlock();
     return isLarge(block) && !hasQueued ? null : block;
   }
 
-  private static boolean isLarge(@Nullable EntryBlock block) {
+  @Nullable EntryBlock findAnyCachedBlock() {
+    return service.getHistoryCache().findBlock(replica.getShard(), scanner.getNextIndex());
+  }
+
+  static boolean isLarge(@Nullable EntryBlock block) {
     return block != null && block.getByteCount() > LARGE_BLOCK_BYTES;
   }
 
   private void requestHistory(WireWriter output) {
     if (scanner.getNextIndex() >= segments.getFirstIndex()) {
       hasQueued = true;
-      service.getHistory().submitLogRead(this);
+      service.getHistory().submitLogRead(caller, this);
     } else if (scanner.getSequence() + 1 == replica.getState().getNextSequence()) {
       // The entries that this replica replaced by a snapshot hold no change after the position.
       scanner.skipTo(replica.getAppliedIndex() + 1);
@@ -137,38 +139,36 @@ final class ChangeFetch implements HistoryReader.Read {
     }
   }
 
-  @Override
-  public boolean tryContinueFromCache() {
-    if (replica.getLoop().getNowNs() - deadlineNs > StreamCalls.TIMEOUT_NS) {
-      // The caller has given up.
-      redirectForHistory();
-      return true;
-    }
-    boolean isCached = findCachedBlock() != null;
-    if (isCached) {
+  LogReads.ShardQueue getShardQueue() {
+    return feed.getHistoryQueue();
+  }
+
+  SegmentLog getSegments() {
+    return segments;
+  }
+
+  long getNextIndex() {
+    return scanner.getNextIndex();
+  }
+
+  int getMaxBytes() {
+    return request.options().maxBytes();
+  }
+
+  boolean isUrgent() {
+    return request.isUrgent(caller);
+  }
+
+  /** Ends the wait for a history read with {@code block}, which holds the next entry. */
+  void continueWith(EntryBlock block) {
+    if (caller.leaveQueue()) {
+      historyBlock = block;
       run();
     }
-    return isCached;
   }
 
-  @Override
-  public int readBytes(int maxBytes) {
-
-    int readBytes =
-        Math.min(maxBytes, Math.max(request.options().maxBytes(), HistoryReader.MIN_READ_BYTES));
-    historyBlock =
-        EntryBlock.copyEntries(
-            scanner.getNextIndex(), segments.readEntries(scanner.getNextIndex(), readBytes));
-    return historyBlock.getByteCount();
-  }
-
-  @Override
-  public boolean isChargedByUse() {
-    return isLarge(historyBlock);
-  }
-
-  @Override
-  public void onDone(@Nullable Exception failure) {
+  /** Ends the wait for a history read that threw {@code failure}, or else found no entry. */
+  void failRead(@Nullable Exception failure) {
     if (failure != null) {
       LOG.warn(
           "shard {}: a stream cannot read entry {}: {}",
@@ -176,10 +176,8 @@ final class ChangeFetch implements HistoryReader.Read {
           scanner.getNextIndex(),
           failure.toString());
     }
-    if (historyBlock == null || !historyBlock.contains(scanner.getNextIndex())) {
+    if (caller.leaveQueue()) {
       redirectForHistory();
-    } else {
-      run();
     }
   }
 

@@ -4,6 +4,7 @@ import io.raftgraph.graph.log.EntryCompression;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.raft.Entry;
 import io.raftgraph.storage.segment.LogEntry;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -27,18 +28,20 @@ final class EntryBlock {
     this.terms = new long[maxEntryCount];
   }
 
-  static EntryBlock copyEntries(long firstIndex, List<LogEntry> entries) {
-    List<byte[]> plainPayloads =
-        entries.stream()
-            .map(
-                entry ->
-                    entry.type() == Entry.COMMAND
-                        ? EntryCompression.toPlainPayload(entry.payload())
-                        : entry.payload())
-            .toList();
-    int payloadBytes = plainPayloads.stream().mapToInt(payload -> payload.length).sum();
-    EntryBlock block = new EntryBlock(firstIndex, payloadBytes, entries.size());
-    for (int index = 0; index < entries.size(); index++) {
+  /** Stops after the entry with which the decompressed payloads reach {@code maxBytes}. */
+  static EntryBlock copyEntries(long firstIndex, List<LogEntry> entries, int maxBytes) {
+    List<byte[]> plainPayloads = new ArrayList<>();
+    int payloadBytes = 0;
+    while (payloadBytes < maxBytes && plainPayloads.size() < entries.size()) {
+      LogEntry entry = entries.get(plainPayloads.size());
+      plainPayloads.add(
+          entry.type() == Entry.COMMAND
+              ? EntryCompression.toPlainPayload(entry.payload())
+              : entry.payload());
+      payloadBytes += plainPayloads.getLast().length;
+    }
+    EntryBlock block = new EntryBlock(firstIndex, payloadBytes, plainPayloads.size());
+    for (int index = 0; index < plainPayloads.size(); index++) {
       LogEntry entry = entries.get(index);
       block.appendEntry(entry.term(), entry.type() == Entry.COMMAND, plainPayloads.get(index));
     }
@@ -68,6 +71,10 @@ final class EntryBlock {
 
   boolean contains(long index) {
     return index >= firstIndex && index < firstIndex + entryCount.getAcquire();
+  }
+
+  int getEntryCount() {
+    return entryCount.getAcquire();
   }
 
   /** Returns the size of the arrays, whether or not they are full. */

@@ -1,5 +1,6 @@
 package io.raftgraph.engine.stream.fetch;
 
+import io.raftgraph.engine.runtime.Caller;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.runtime.Topology;
@@ -11,6 +12,7 @@ import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks a replica for the changes or snapshot rows after {@code position}.
@@ -33,6 +35,14 @@ public record FetchRequest(
     return new FetchRequest(position, nextIndex, waitNs, options, false);
   }
 
+  /**
+   * Returns whether this request goes to the front of a history queue: its caller cannot wait long,
+   * or holds one of the few slots for large replies.
+   */
+  boolean isUrgent(Caller caller) {
+    return acceptsLargeReply || !caller.acceptsNotices();
+  }
+
   void writeTo(WireWriter output) {
     position.writeTo(output);
     options.writeTo(output.writeVarint(nextIndex).writeVarint(waitNs));
@@ -53,10 +63,32 @@ public record FetchRequest(
     sendToNodeFirst(loop, Topology.NO_NODE, (reply, _) -> onReply.accept(reply), onFailure);
   }
 
+  /**
+   * Like {@link #send}, but waits for as long as a replica's history queue advances, and runs
+   * {@code onQueued} several times a second meanwhile. Returns the call, for its cancellation.
+   */
+  public ShardCall sendAndAwaitTurn(
+      EngineLoop loop,
+      Runnable onQueued,
+      Consumer<FetchReply> onReply,
+      Consumer<ErrorDetail> onFailure) {
+    return startCall(
+        loop, Topology.NO_NODE, onQueued, (reply, _) -> onReply.accept(reply), onFailure);
+  }
+
   /** Passes the node of the last attempt to {@code onReply}. */
   public void sendToNodeFirst(
       EngineLoop loop,
       int firstNode,
+      ObjIntConsumer<FetchReply> onReply,
+      Consumer<ErrorDetail> onFailure) {
+    startCall(loop, firstNode, null, onReply, onFailure);
+  }
+
+  private ShardCall startCall(
+      EngineLoop loop,
+      int firstNode,
+      @Nullable Runnable onQueued,
       ObjIntConsumer<FetchReply> onReply,
       Consumer<ErrorDetail> onFailure) {
     ShardCall call =
@@ -64,6 +96,14 @@ public record FetchRequest(
           @Override
           protected void writeRequest(WireWriter output) {
             writeTo(output);
+          }
+
+          @Override
+          protected void onQueued() {
+            if (onQueued != null) {
+              loop.getCalls().extendDeadline(this, loop.getNowNs() + StreamCalls.TIMEOUT_NS);
+              onQueued.run();
+            }
           }
 
           @Override
@@ -83,5 +123,6 @@ public record FetchRequest(
             MessageType.FETCH_CHANGES,
             loop.getNowNs() + StreamCalls.TIMEOUT_NS,
             call);
+    return call;
   }
 }

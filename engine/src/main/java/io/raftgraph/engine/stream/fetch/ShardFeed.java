@@ -16,6 +16,7 @@ final class ShardFeed {
   private final Replica replica;
   private final SharedStreamState sharedState;
   private final ArrayDeque<ChangeFetch> waitingFetches = new ArrayDeque<>();
+  private final LogReads.ShardQueue historyQueue = new LogReads.ShardQueue();
   private final Runnable wakeTask = this::wakeReaders;
   private SharedTail tail;
   private long lastReadNs;
@@ -36,6 +37,10 @@ final class ShardFeed {
     return tail.getCache();
   }
 
+  LogReads.ShardQueue getHistoryQueue() {
+    return historyQueue;
+  }
+
   void recordRead() {
     lastReadNs = replica.getLoop().getNowNs();
   }
@@ -53,7 +58,7 @@ final class ShardFeed {
     if (tail.getHistoryId() != replica.getHistoryId()) {
       replaceTail();
     }
-    if (tail.clearReadFlag()) {
+    if (tail.clearReadFlag() || !historyQueue.isEmpty()) {
       recordRead();
     }
     tail.setServingDeadlineNs(isServing ? replica.getLoop().getNowNs() + SERVING_PERIOD_NS : 0);

@@ -1,6 +1,5 @@
 package io.raftgraph.engine.stream.fetch;
 
-import com.google.protobuf.ByteString;
 import io.raftgraph.engine.runtime.Caller;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.shard.Replica;
@@ -11,40 +10,22 @@ import io.raftgraph.engine.stream.position.GroupPositions;
 import io.raftgraph.engine.stream.snapshot.SnapshotPin;
 import io.raftgraph.engine.stream.snapshot.SnapshotView;
 import io.raftgraph.engine.stream.snapshot.SnapshotViews;
-import io.raftgraph.graph.store.GraphView;
-import io.raftgraph.graph.store.RowCursor;
 import io.raftgraph.graph.store.Slice;
-import io.raftgraph.graph.store.VertexIds;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.ResumeToken;
-import io.raftgraph.protocol.v1.Change;
-import io.raftgraph.protocol.v1.SnapshotRow;
-import io.raftgraph.protocol.v1.StreamBatch;
-import io.raftgraph.protocol.wire.MalformedDataException;
-import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.storage.file.CorruptFileException;
 import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One fetch of snapshot rows on a replica. A reply without rows whose position has left the
  * snapshot marks the snapshot's end.
  */
-final class SnapshotFetch implements HistoryReader.Read {
-
-  /** What a row that the filter drops counts against the budget. */
-  private static final int SKIPPED_ROW_BYTES = 32;
-
+final class SnapshotFetch {
   private final EngineLoop loop;
   private final Caller caller;
   private final FetchRequest request;
-  private final FetchOptions options;
-  private final SnapshotCursor start;
-  private final SnapshotView view;
+  private final SnapshotScan scan;
   private final Runnable onDamage;
-  private final GraphView graph;
-  private final WireWriter output = new WireWriter();
-  private ResumeToken position;
 
   private SnapshotFetch(
       EngineLoop loop, Caller caller, FetchRequest request, SnapshotView view, Runnable onDamage) {
@@ -52,11 +33,7 @@ final class SnapshotFetch implements HistoryReader.Read {
     this.loop = loop;
     this.caller = caller;
     this.request = request;
-    this.options = request.options();
-    this.position = request.position();
-    this.start = SnapshotCursor.decode(position);
-    this.view = view;
-    this.graph = view.retain();
+    this.scan = SnapshotScan.create(view, request);
   }
 
   static void start(
@@ -116,6 +93,7 @@ final class SnapshotFetch implements HistoryReader.Read {
         views.getReads().recordRead(replica.getShard(), SnapshotPin.getId(request.position()));
       }
       history.submitSnapshotRead(
+          caller,
           new SnapshotFetch(
               replica.getLoop(), caller, request, view, () -> views.discardView(replica, view)));
     } else {
@@ -128,67 +106,34 @@ final class SnapshotFetch implements HistoryReader.Read {
         StreamErrors.createUnavailableError(replica.getShard(), "holds the snapshot of token"));
   }
 
-  @Override
-  public int readBytes(int maxBytes) {
-    RowCursor rows = openRows();
-    int limitBytes = Math.min(maxBytes, options.maxBytes());
-    int skippedBytes = 0;
-    long rowCount = start.rowCount();
-    byte[] rowPosition = start.rowPosition().toByteArray();
-    while (output.size() + skippedBytes < limitBytes && rows.next()) {
-      rowCount++;
-      Change.Operation operation = SnapshotRows.getOperation(rows);
-      Slice label = rows.isVertex() ? VertexIds.getLabel(rows.vertex(), new Slice()) : rows.label();
-      rowPosition = rows.getPosition();
-      if (options.filter().matches(operation.getNumber(), label)) {
-        writeRow(rows, options.hasRowTokens() ? createPosition(rowCount, rowPosition) : null);
-      } else {
-        skippedBytes += SKIPPED_ROW_BYTES;
-      }
-    }
-    position =
-        rowCount == start.rowCount()
-            ? position.withSnapshotCursor(null)
-            : createPosition(rowCount, rowPosition);
-    return output.size() + skippedBytes;
+  SnapshotScan getScan() {
+    return scan;
   }
 
-  @Override
-  public void onDone(@Nullable Exception failure) {
-    view.release();
-    if (failure == null) {
-      new FetchReply(
-              position, position.index() + 1, FetchReply.Progress.BEHIND, new Slice().wrap(output))
+  boolean isUrgent() {
+    return request.isUrgent(caller);
+  }
+
+  void sendRows(SnapshotScan.Result result) {
+    if (caller.leaveQueue()) {
+      ResumeToken position = result.advancePosition(request.position());
+      Slice rows = new Slice().wrap(result.rows());
+      new FetchReply(position, position.index() + 1, FetchReply.Progress.BEHIND, rows)
           .sendTo(caller, request, loop.getNodeId());
-    } else if (failure instanceof RaftGraphException refusal) {
+    }
+  }
+
+  void failRead(Exception failure) {
+    if (failure instanceof CorruptFileException) {
+      onDamage.run();
+    }
+    if (!caller.leaveQueue()) {
+      return;
+    }
+    if (failure instanceof RaftGraphException refusal) {
       caller.fail(refusal.getDetail());
     } else {
-      if (failure instanceof CorruptFileException) {
-        onDamage.run();
-      }
-      caller.redirect(StreamErrors.recordScanFailure(loop, position.shard(), failure));
+      caller.redirect(StreamErrors.recordScanFailure(loop, request.position().shard(), failure));
     }
-  }
-
-  private RowCursor openRows() {
-    try {
-      return new RowCursor(graph, start.rowPosition().toByteArray());
-    } catch (MalformedDataException e) {
-      throw SnapshotCursor.createInvalidError();
-    }
-  }
-
-  private ResumeToken createPosition(long rowCount, byte[] rowPosition) {
-    return new SnapshotCursor(start.pinId(), rowCount, ByteString.copyFrom(rowPosition))
-        .applyTo(position);
-  }
-
-  private void writeRow(RowCursor row, @Nullable ResumeToken token) {
-    int rowStart = output.beginDelimitedField(StreamBatch.ROWS_FIELD_NUMBER);
-    SnapshotRows.writeFields(row, output);
-    if (token != null) {
-      output.writeDelimitedTag(SnapshotRow.TOKEN_FIELD_NUMBER).writeString(token.encode());
-    }
-    output.endDelimited(rowStart);
   }
 }

@@ -5,6 +5,7 @@ import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.stream.SnapshotCursor;
 import io.raftgraph.engine.stream.StreamCalls;
 import io.raftgraph.engine.stream.StreamErrors;
+import io.raftgraph.engine.stream.snapshot.SnapshotPins;
 import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.engine.wire.proto.CreatePinRequest;
 import io.raftgraph.engine.wire.proto.GroupEpochReply;
@@ -12,6 +13,7 @@ import io.raftgraph.engine.wire.proto.PositionCommand;
 import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.ResumeToken;
+import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.SubscribeRequest;
 import io.raftgraph.protocol.wire.WireReader;
@@ -124,6 +126,14 @@ public record StartResolver(
 
   private void openSnapshot(boolean mustBeCurrent, Consumer<ResumeToken> onResolved) {
     long pinId = loop.getRandom().nextLong();
+    // The pin may exist, and no consumer will learn its id. OVERLOADED means that it does not.
+    Consumer<ErrorDetail> releaseAndFail =
+        error -> {
+          if (error.getCode() != ErrorCode.OVERLOADED) {
+            SnapshotPins.requestRelease(loop, shard, pinId, () -> {}, _ -> {});
+          }
+          onFailure.accept(error);
+        };
     StreamCalls.callLeader(
         loop,
         shard,
@@ -138,8 +148,8 @@ public record StartResolver(
                 MessageType.FIND_SNAPSHOT,
                 output -> output.writeLong(pinId),
                 readToken(onResolved),
-                onFailure),
-        onFailure);
+                releaseAndFail),
+        releaseAndFail);
   }
 
   /**

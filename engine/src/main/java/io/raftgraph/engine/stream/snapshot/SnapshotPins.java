@@ -90,11 +90,17 @@ public final class SnapshotPins {
     long pinId = SnapshotPin.getId(token);
     if (pinId == 0) {
       onDone.run();
-      return;
+    } else {
+      requestRelease(loop, token.shard(), pinId, onDone, onFailure);
     }
+  }
+
+  /** Makes the leader of {@code shard} release the pin {@code pinId}, if it exists. */
+  public static void requestRelease(
+      EngineLoop loop, int shard, long pinId, Runnable onDone, Consumer<ErrorDetail> onFailure) {
     StreamCalls.callLeader(
         loop,
-        token.shard(),
+        shard,
         MessageType.RELEASE_PIN,
         output -> output.writeLong(pinId),
         _ -> onDone.run(),

@@ -51,10 +51,13 @@ public final class SnapshotView {
     return position;
   }
 
-  /** Returns the graph, which any thread may read until {@link #release}. */
-  public GraphView retain() {
-    referenceCount++;
+  /** Returns the graph, which any thread may read between {@link #retain} and {@link #release}. */
+  public GraphView getGraph() {
     return graph;
+  }
+
+  public void retain() {
+    referenceCount++;
   }
 
   public void release() {

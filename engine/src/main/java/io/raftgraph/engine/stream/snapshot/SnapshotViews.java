@@ -86,8 +86,11 @@ public final class SnapshotViews implements EntryListener {
     replica
         .getState()
         .addSystemValueListener(
-            (_, key, _) -> {
-              if (key.startsWith(SystemKeys.SNAPSHOT_PIN_PREFIX)) {
+            (_, key, value) -> {
+              // Another pin of an existing view needs no update, which would list all pins.
+              if (key.startsWith(SystemKeys.SNAPSHOT_PIN_PREFIX)
+                  && (value == null
+                      || !getViews(replica).containsKey(SnapshotPin.decode(value).index()))) {
                 shardsWithChangedPins.set(replica.getShard());
               }
             });

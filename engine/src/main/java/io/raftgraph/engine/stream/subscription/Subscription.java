@@ -3,6 +3,7 @@ package io.raftgraph.engine.stream.subscription;
 import static java.util.Objects.requireNonNull;
 
 import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.stream.ChangeFilter;
 import io.raftgraph.engine.stream.SnapshotCursor;
 import io.raftgraph.engine.stream.StreamErrors;
@@ -15,6 +16,7 @@ import io.raftgraph.engine.stream.snapshot.SnapshotPin;
 import io.raftgraph.engine.stream.snapshot.SnapshotPins;
 import io.raftgraph.engine.stream.snapshot.SnapshotReads;
 import io.raftgraph.graph.store.Slice;
+import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.ResumeToken;
 import io.raftgraph.protocol.v1.ErrorCode;
@@ -63,6 +65,9 @@ public final class Subscription {
 
   /** Null unless a replica has verified {@code position}, and that is outside a snapshot. */
   private @Nullable TailReader tailReader;
+
+  /** The last fetch that took no slot of the {@link LargeFetchQueue}. */
+  private @Nullable ShardCall fetchCall;
 
   private @Nullable FetchOptions options;
   private @Nullable ResumeToken position;
@@ -135,6 +140,9 @@ public final class Subscription {
       service.onSubscriptionClosed(this);
       service.getCatchUpQueue().cancelTask(queuedTask);
       service.getLargeFetchQueue().removeSubscription(this);
+      if (fetchCall != null) {
+        loop.getCalls().cancel(fetchCall);
+      }
       releaseUnsentSnapshot();
     }
   }
@@ -194,7 +202,11 @@ public final class Subscription {
     FetchReply reply =
         tailReader == null ? null : tailReader.readChanges(fetch, service.clearItemBuffer());
     if (reply == null) {
-      fetch.refuseLargeReply().send(loop, this::handleReply, this::handleFailure);
+      fetchCall =
+          fetch
+              .refuseLargeReply()
+              .sendAndAwaitTurn(
+                  loop, this::sendHeartbeatIfDue, this::handleReply, this::handleFailure);
     } else {
       deliverReply(reply);
     }
@@ -230,7 +242,7 @@ public final class Subscription {
             });
   }
 
-  /** Shows the consumer that the stream is alive while it waits in the {@link LargeFetchQueue}. */
+  /** Shows the consumer that the stream is alive while its fetch waits in a queue. */
   void sendHeartbeatIfDue() {
     if (!hasSentStart) {
       sendStart(requireNonNull(position));
@@ -345,6 +357,12 @@ public final class Subscription {
   }
 
   private void handleFailure(ErrorDetail error) {
+    if (!hasSentStart
+        && request.getFrom() == SubscribeRequest.From.SNAPSHOT
+        && Errors.isTransient(error.getCode())) {
+      // With the token, the consumer's retry continues on this pin instead of creating another.
+      sendStart(requireNonNull(position));
+    }
     if (error.getCode() == ErrorCode.TOKEN_EXPIRED
         && !hasSentStart
         && request.getFrom() == SubscribeRequest.From.EARLIEST) {
