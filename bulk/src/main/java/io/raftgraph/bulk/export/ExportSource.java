@@ -96,8 +96,8 @@ public final class ExportSource implements ImportSource, RowFormat {
         || vertex.hasExpectedVersion()
         || edge.hasExpectedVersion()
         || edge.getIfWithinCount() > 0
-        || vertex.getIfExists()
-        || edge.getIfExists()
+        || vertex.hasIfExists()
+        || edge.hasIfExists()
         || vertex.hasIfMatch()
         || edge.hasIfMatch()
         || vertex.getIncrementsCount() + edge.getIncrementsCount() > 0) {

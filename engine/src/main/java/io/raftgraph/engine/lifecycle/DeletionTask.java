@@ -11,19 +11,25 @@ import io.raftgraph.engine.shard.Waiter;
 import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.graph.state.Deletion;
 import io.raftgraph.graph.state.SelectedEdgeCursor;
+import io.raftgraph.graph.state.UpdatedEdges;
 import io.raftgraph.graph.store.EdgeCursor;
 import io.raftgraph.graph.store.EdgeDirection;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.v1.Change.Cause;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
  * One attempt to run a {@link Deletion}. Each step asks the source shards of a few edges to delete
- * them, and waits for both halves. Progress is not logged: a later attempt scans what is left.
+ * them, and waits for both halves. Progress is not logged: a later attempt scans what is left. An
+ * erasure also deletes its {@link UpdatedEdges}, and ends when a step finds none.
  */
 final class DeletionTask {
   private static final int MAX_STEP_EDGES = 512;
@@ -45,7 +51,11 @@ final class DeletionTask {
   /** The blocked shards whose edges this attempt has left. */
   private final BitSet skippedShards = new BitSet();
 
+  /** By updated edge: the version whose delete this attempt has last requested. */
+  private final Map<UpdatedEdges.Edge, Long> requestedVersions = new HashMap<>();
+
   private boolean isScanComplete;
+  private boolean isComplete;
   private boolean hasFailedCall;
   private int pendingCallCount;
 
@@ -66,9 +76,9 @@ final class DeletionTask {
     if (hasFailedCall) {
       queue.blockShards(stepShards);
       failAttempt();
-    } else if (isScanComplete && !skippedShards.isEmpty()) {
+    } else if (isComplete && !skippedShards.isEmpty()) {
       queue.suspendTask(key, skippedShards.nextSetBit(0));
-    } else if (isScanComplete) {
+    } else if (isComplete) {
       finishDeletion();
     } else if (!Deletions.createGuard(leader).runStep(this::deleteNextEdges)) {
       failAttempt();
@@ -76,7 +86,16 @@ final class DeletionTask {
   }
 
   private void deleteNextEdges() {
-    SortedMap<Integer, EdgeDeleteBatch> batches = scanEdges();
+    SortedMap<Integer, EdgeDeleteBatch> batches = new TreeMap<>();
+    stepShards.clear();
+    if (deletion.isErasure()) {
+      addUpdatedEdges(batches);
+    }
+    if (!isScanComplete) {
+      scanEdges(batches);
+    }
+    // A source replies after the mirrors of its updates, which the next step therefore sees.
+    isComplete = isScanComplete && (batches.isEmpty() || !deletion.isErasure());
     pendingCallCount = batches.size();
     batches.forEach(this::sendBatch);
     if (batches.isEmpty()) {
@@ -84,9 +103,33 @@ final class DeletionTask {
     }
   }
 
-  private SortedMap<Integer, EdgeDeleteBatch> scanEdges() {
-    SortedMap<Integer, EdgeDeleteBatch> batchesBySourceShard = new TreeMap<>();
-    stepShards.clear();
+  private void addUpdatedEdges(SortedMap<Integer, EdgeDeleteBatch> batchesBySourceShard) {
+    Set<UpdatedEdges.Edge> edges = leader.getEvaluator().getUpdatedEdges(key);
+    requestedVersions.keySet().retainAll(edges);
+    int byteCount = 0;
+    for (UpdatedEdges.Edge edge : edges) {
+      int sourceShard = leader.getState().getShardOf(edge.source());
+      if (queue.isBlocked(sourceShard)) {
+        skippedShards.set(sourceShard);
+        continue;
+      }
+      long version = leader.getEvaluator().findInHalfVersion(cursor.vertex(), edge);
+      // A version that outlasts its delete has no out half, which only a restored disk causes.
+      if (version != 0 && !Objects.equals(requestedVersions.put(edge, version), version)) {
+        stepShards.set(sourceShard);
+        byteCount +=
+            batchesBySourceShard
+                    .computeIfAbsent(sourceShard, _ -> new EdgeDeleteBatch(Cause.ERASURE))
+                    .addEdge(edge.source(), edge.label(), cursor.vertex(), edge.key(), version)
+                + deletion.getOrigin().length();
+      }
+      if (byteCount >= EdgeDeleteBatch.MAX_STEP_BYTES) {
+        return;
+      }
+    }
+  }
+
+  private void scanEdges(SortedMap<Integer, EdgeDeleteBatch> batchesBySourceShard) {
     int byteCount = 0;
     for (int count = 0;
         count < MAX_STEP_EDGES && byteCount < EdgeDeleteBatch.MAX_STEP_BYTES;
@@ -121,7 +164,6 @@ final class DeletionTask {
                 + deletion.getOrigin().length();
       }
     }
-    return batchesBySourceShard;
   }
 
   private void sendBatch(int sourceShard, EdgeDeleteBatch batch) {

@@ -13,6 +13,7 @@ import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.graph.mutation.MutationView;
 import io.raftgraph.graph.outcome.RequestKey;
 import io.raftgraph.graph.state.Deletion;
+import io.raftgraph.graph.state.Evaluator;
 import io.raftgraph.graph.state.MutationSummary;
 import io.raftgraph.graph.state.SelectedEdgeCursor;
 import io.raftgraph.graph.store.Slice;
@@ -20,6 +21,7 @@ import io.raftgraph.protocol.v1.DeleteEdges;
 import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.protocol.wire.WireReader;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -90,6 +92,15 @@ public final class Deletions {
     return new TaskGuard(leader, "a stepwise delete");
   }
 
+  /** The caller may have ended, or the request may be a late copy, so locks expire. */
+  private static void deleteEdges(Replica leader, Slice origin, WireReader request) {
+    Evaluator evaluator = leader.getEvaluator();
+    List<Slice> lockedEdges = evaluator.deleteEdgesAtVersions(origin, request);
+    if (!lockedEdges.isEmpty()) {
+      leader.getLoop().schedule(STEP_TIMEOUT_NS, () -> evaluator.unlockEdges(lockedEdges));
+    }
+  }
+
   private void deleteBatch(Replica leader, Caller caller, WireReader request) {
     Slice origin = new Slice().readDelimited(request);
     WireReader copy = new WireReader(request.array(), request.position(), request.remaining());
@@ -98,8 +109,7 @@ public final class Deletions {
     outboxCheck.accept(leader, targets);
     MirrorSender sender = mirrors.getSender(leader);
     long deadlineNs = leader.getLoop().getNowNs() + STEP_TIMEOUT_NS;
-    if (!createGuard(leader)
-        .runStep(() -> leader.getEvaluator().deleteEdgesAtVersions(origin, request), caller)) {
+    if (!createGuard(leader).runStep(() -> deleteEdges(leader, origin, request), caller)) {
       return;
     }
     LeaderCalls.awaitCommit(

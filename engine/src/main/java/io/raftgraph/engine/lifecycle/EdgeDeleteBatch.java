@@ -29,14 +29,19 @@ final class EdgeDeleteBatch {
 
   /** Adds the edge at {@code edge}, and returns the approximate length of its change. */
   int addEdge(Slice source, Slice label, Slice target, EdgeCursor edge) {
+    return addEdge(source, label, target, edge.key(), edge.version()) + edge.properties().length();
+  }
+
+  /** Returns the approximate length of the change, without a before-image. */
+  int addEdge(Slice source, Slice label, Slice target, Slice key, long version) {
     int start = output.size();
     delete.vertex.wrap(source);
     delete.label.wrap(label);
     delete.target.wrap(target);
-    delete.key.wrap(edge.key());
-    delete.expectedVersion = edge.version();
+    delete.key.wrap(key);
+    delete.expectedVersion = version;
     delete.encode(output);
-    return output.size() - start + edge.properties().length();
+    return output.size() - start;
   }
 
   void writeTo(WireWriter request) {

@@ -9,6 +9,7 @@ import io.raftgraph.graph.schema.ShardSchema;
 import io.raftgraph.graph.state.Deletion;
 import io.raftgraph.graph.state.RebuildTimes;
 import io.raftgraph.graph.state.ShardState;
+import io.raftgraph.graph.state.UpdatedEdges;
 import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.protocol.v1.Credential;
 import java.util.ArrayList;
@@ -92,6 +93,13 @@ public final class SystemKeys {
       define(ShardSchema.KEY, 1, "ShardSchema", encodedBy("ShardSchema"));
   public static final String DELETION_PREFIX =
       define(Deletion.KEY_PREFIX, 1, "Deletion", encodedBy("Deletion"));
+
+  public static final String ERASURE_UPDATE_PREFIX =
+      define(
+          UpdatedEdges.KEY_PREFIX,
+          2,
+          "UpdatedEdges",
+          fields("deletionKey:string source:bytes label:bytes key:bytes"));
 
   /** Holds the shards that may acknowledge an edge before this one has saved its in half. */
   public static final String EARLY_ACKNOWLEDGEMENT_SOURCES =

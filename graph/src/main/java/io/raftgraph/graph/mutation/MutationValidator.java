@@ -141,7 +141,13 @@ public final class MutationValidator {
       return;
     }
     if (fields.fieldNumber() == PutEdge.IF_EXISTS_FIELD_NUMBER) {
-      view.mustExist = fields.number() != 0;
+      if (fields.number() == 0) {
+        throw createInvalidError(
+            "if_exists",
+            "must not be false; omit it for no condition, or set expected_version to 0 to require"
+                + " that the element does not exist");
+      }
+      view.mustExist = true;
     } else if (fields.fieldNumber() == DeleteVertex.IF_NO_EDGES_FIELD_NUMBER) {
       view.requiresNoEdges = fields.number() != 0;
     } else if (fields.fieldNumber() == PutEdge.IF_WITHIN_FIELD_NUMBER) {

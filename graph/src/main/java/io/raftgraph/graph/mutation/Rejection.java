@@ -35,7 +35,7 @@ public enum Rejection {
   DELETION_IN_PROGRESS(
       6,
       ErrorCode.UNAVAILABLE,
-      "a delete_vertex of a named vertex, a change to a schema that the write violates, or the computation of window aggregates is in progress; retry later"),
+      "a delete_vertex of a named vertex, an erasure of a named edge, a change to a schema that the write violates, the commit of many edges that the write reads, or the computation of window aggregates is in progress; retry later"),
   ELEMENT_MISSING(
       7, ErrorCode.CONDITION_FAILED, "if_exists is set, and the element does not exist"),
   FILTER_MISMATCH(8, ErrorCode.CONDITION_FAILED, "the element's properties do not match if_match"),

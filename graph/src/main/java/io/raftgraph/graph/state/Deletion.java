@@ -1,6 +1,7 @@
 package io.raftgraph.graph.state;
 
 import io.raftgraph.graph.outcome.RequestKey;
+import io.raftgraph.graph.store.EdgeDirection;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.v1.Change.Cause;
 import io.raftgraph.protocol.v1.DeleteEdges;
@@ -20,8 +21,11 @@ public final class Deletion {
   private final DeleteEdges selector;
   private final boolean includesVertex;
 
+  /** The encoding of {@link #lastVersions}, which is up to eight times shorter. */
+  private final Slice encodedLastVersions;
+
   /** By source shard: the last version of that shard's edges that this shard had at the start. */
-  private final long[] lastVersions;
+  private long @Nullable [] lastVersions;
 
   private final @Nullable RequestKey versionKey;
   private final Slice origin;
@@ -29,12 +33,12 @@ public final class Deletion {
   private Deletion(
       DeleteEdges selector,
       boolean includesVertex,
-      long[] lastVersions,
+      Slice encodedLastVersions,
       @Nullable RequestKey versionKey,
       Slice origin) {
     this.selector = selector;
     this.includesVertex = includesVertex;
-    this.lastVersions = lastVersions;
+    this.encodedLastVersions = encodedLastVersions;
     this.versionKey = versionKey;
     this.origin = origin;
   }
@@ -49,8 +53,11 @@ public final class Deletion {
     WireReader input = new WireReader(encoded);
     DeleteEdges selector = input.readMessage(DeleteEdges.parser());
     boolean includesVertex = input.readBoolean();
-    long[] lastVersions = new long[input.readVarint32()];
-    Arrays.setAll(lastVersions, _ -> input.readVarint());
+    int offset = input.position();
+    for (int count = input.readVarint32(); count > 0; count--) {
+      var _ = input.readVarint();
+    }
+    Slice lastVersions = new Slice().wrap(encoded, offset, input.position() - offset);
     RequestKey versionKey = input.hasRemaining() ? RequestKey.decode(input) : null;
     Slice origin = input.hasRemaining() ? new Slice().readDelimited(input) : new Slice();
     return new Deletion(selector, includesVertex, lastVersions, versionKey, origin);
@@ -71,11 +78,27 @@ public final class Deletion {
 
   /** Returns whether an edge from {@code sourceShard} had {@code version} at the start. */
   public boolean includesVersion(int sourceShard, long version) {
+    if (lastVersions == null) {
+      WireReader input = new WireReader(encodedLastVersions.toByteArray());
+      lastVersions = new long[input.readVarint32()];
+      Arrays.setAll(lastVersions, _ -> input.readVarint());
+    }
     return version <= lastVersions[sourceShard];
   }
 
+  /** Returns whether this deletion removes that edge half of its vertex. */
+  boolean coversHalf(
+      EdgeDirection direction, Slice label, int sourceShard, long version, long timestampMs) {
+    return SelectedEdgeCursor.selectsEdge(selector, direction, label, timestampMs)
+        && includesVersion(sourceShard, version);
+  }
+
+  public boolean isErasure() {
+    return selector.getErase();
+  }
+
   public Cause getEdgeCause() {
-    if (selector.getErase()) {
+    if (isErasure()) {
       return Cause.ERASURE;
     }
     return includesVertex ? Cause.CASCADE : Cause.WRITE;

@@ -3,15 +3,15 @@ package io.raftgraph.graph.state;
 import static java.util.Objects.requireNonNull;
 
 import io.raftgraph.graph.mutation.MutationView;
-import io.raftgraph.graph.mutation.Rejection;
-import io.raftgraph.graph.mutation.Rejection.RejectedException;
 import io.raftgraph.graph.outcome.RequestIdentity;
 import io.raftgraph.graph.outcome.RequestKey;
 import io.raftgraph.graph.store.EdgeDirection;
 import io.raftgraph.graph.store.Slice;
+import io.raftgraph.graph.traversal.WindowTotal;
 import io.raftgraph.protocol.v1.Change.Cause;
 import io.raftgraph.protocol.v1.DeleteEdges;
 import io.raftgraph.protocol.v1.Mutation;
+import io.raftgraph.protocol.v1.VertexId;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -22,70 +22,38 @@ import java.util.Set;
 
 /**
  * Logs the first and the last step of each {@link Deletion}. The deletions of a request are staged
- * until all its mutations have succeeded.
+ * until all its mutations have succeeded, and its later conditions do not see their edges.
  */
 final class DeletionEvaluator {
+  /** Comparing an edge with a selector takes about as long as merging this many property bytes. */
+  private static final int COMPARISON_BYTES = 128;
 
   private final ShardState state;
   private final Evaluator evaluator;
   private final PendingGraph graph;
-  private final Set<Slice> verticesBeingDeleted = new HashSet<>();
+  private final RunningDeletions running;
   private final Set<Slice> stagedVertices = new HashSet<>();
+  private final Map<Slice, List<DeleteEdges>> stagedSelectors = new HashMap<>();
   private final List<byte[]> stagedDeletions = new ArrayList<>();
-
-  /** The running deletions with {@code erase}, by vertex and key. */
-  private final Map<Slice, Map<String, Deletion>> erasures = new HashMap<>();
-
   private int stagedBytes;
-  private long runningBytes;
 
-  DeletionEvaluator(ShardState state, Evaluator evaluator, PendingGraph graph) {
+  DeletionEvaluator(
+      ShardState state, Evaluator evaluator, PendingGraph graph, RunningDeletions running) {
     this.state = state;
     this.evaluator = evaluator;
     this.graph = graph;
-    state
-        .listSystemValues(Deletion.KEY_PREFIX)
-        .forEach((key, value) -> addRunning(key, value.bytes()));
-  }
-
-  /** Returns whether a running erasure covers {@code edge}, whose source is in this shard. */
-  boolean isBeingErased(MutationView identity, PendingGraph.Element edge) {
-    return !erasures.isEmpty()
-        && (isBeingErased(
-                identity.vertex,
-                EdgeDirection.OUT,
-                identity.label,
-                state.getShard(),
-                edge.version,
-                edge.timestampMs)
-            || isBeingErased(
-                identity.target,
-                EdgeDirection.IN,
-                identity.label,
-                state.getShard(),
-                edge.version,
-                edge.timestampMs));
-  }
-
-  /**
-   * Rejects a vertex mutation during the deletion of {@code vertex}: the last step would discard an
-   * acknowledged update that the deletion's condition never saw.
-   */
-  void checkNotBeingDeleted(Slice vertex) {
-    if (!verticesBeingDeleted.isEmpty() && verticesBeingDeleted.contains(vertex)) {
-      throw new RejectedException(Rejection.DELETION_IN_PROGRESS);
-    }
+    this.running = running;
   }
 
   /**
    * Stages the deletion for {@code mutation} if it matches any edge, and returns whether it does.
    */
   boolean stage(MutationView mutation) {
-
     boolean includesVertex = mutation.kind == Mutation.KindCase.DELETE_VERTEX;
     DeleteEdges selector = mutation.parseSelector();
-
-    if (!graph.hasEdges(selector)) {
+    // A vertex must outlast its edges, and an erasure changes the cause of their deletes.
+    boolean includesStagedEdges = includesVertex || selector.getErase();
+    if (!(includesStagedEdges ? graph.hasEdges(selector) : hasRemainingEdges(selector))) {
       return false;
     }
     long[] lastVersions = new long[state.getShardCount()];
@@ -93,10 +61,45 @@ final class DeletionEvaluator {
     lastVersions[state.getShard()] = evaluator.getNextVersion() - 1;
     stagedDeletions.add(Deletion.encode(selector, includesVertex, lastVersions));
     stagedBytes += stagedDeletions.getLast().length + graph.origin.length();
+    Slice vertex = mutation.vertex.copy();
+    stagedSelectors.computeIfAbsent(vertex, _ -> new ArrayList<>()).add(selector);
     if (includesVertex) {
-      stagedVertices.add(mutation.vertex.copy());
+      stagedVertices.add(vertex);
     }
     return true;
+  }
+
+  /** Returns whether {@code selector} matches an edge that no staged deletion covers. */
+  boolean hasRemainingEdges(DeleteEdges selector) {
+    Slice owner = Slice.of(selector.getVertex().toByteArray());
+    return graph.hasEdges(
+        selector,
+        (direction, label, neighbor, timestampMs, _) ->
+            !isStaged(owner, direction, label, timestampMs)
+                && !isStaged(neighbor, direction.reverse(), label, timestampMs));
+  }
+
+  /**
+   * Subtracts from {@code total} the out edges of {@code source} with {@code label} from {@code
+   * fromMs} on that a staged deletion of their target covers. No put follows one of its source.
+   */
+  void subtractStagedEdges(Slice source, Slice label, long fromMs, WindowTotal total) {
+    if (stagedSelectors.isEmpty()) {
+      return;
+    }
+    var _ =
+        graph.hasEdges(
+            DeleteEdges.newBuilder()
+                .setVertex(source.parseMessage(VertexId.parser()))
+                .addLabels(label.toUtf8String())
+                .setFromMs(fromMs)
+                .build(),
+            (_, _, target, timestampMs, properties) -> {
+              if (isStaged(target, EdgeDirection.IN, label, timestampMs)) {
+                total.subtractEdge(properties);
+              }
+              return false;
+            });
   }
 
   boolean isStaged(Slice vertex) {
@@ -105,10 +108,6 @@ final class DeletionEvaluator {
 
   int getStagedBytes() {
     return stagedBytes;
-  }
-
-  long getRunningBytes() {
-    return runningBytes;
   }
 
   void startStaged(RequestIdentity request) {
@@ -125,7 +124,7 @@ final class DeletionEvaluator {
       while (!evaluator.compareAndSetSystemValue(prefix + suffix, 0, deletion)) {
         suffix++;
       }
-      addRunning(prefix + suffix, deletion);
+      running.addDeletion(prefix + suffix, deletion);
     }
     discardStaged();
   }
@@ -133,19 +132,13 @@ final class DeletionEvaluator {
   void discardStaged() {
     stagedDeletions.clear();
     stagedVertices.clear();
+    stagedSelectors.clear();
     stagedBytes = 0;
   }
 
   void finishDeletion(String key) {
-    byte[] encoded = requireNonNull(evaluator.getSystemValue(key), key).bytes();
-    Deletion deletion = Deletion.decode(encoded);
-    runningBytes -= encoded.length;
-    erasures.computeIfPresent(
-        deletion.getVertex(),
-        (_, erasuresByKey) -> {
-          erasuresByKey.remove(key);
-          return erasuresByKey.isEmpty() ? null : erasuresByKey;
-        });
+    Deletion deletion =
+        running.removeDeletion(key, requireNonNull(evaluator.getSystemValue(key), key).bytes());
     evaluator.setSystemValue(key, null);
     graph.origin.wrap(deletion.getOrigin());
     long version =
@@ -156,37 +149,23 @@ final class DeletionEvaluator {
     }
   }
 
-  private void addRunning(String key, byte[] encoded) {
-    runningBytes += encoded.length;
-    Deletion deletion = Deletion.decode(encoded);
-    if (deletion.includesVertex()) {
-      verticesBeingDeleted.add(deletion.getVertex());
+  /** Returns whether a staged deletion of {@code owner} covers that edge half. */
+  private boolean isStaged(Slice owner, EdgeDirection direction, Slice label, long timestampMs) {
+    if (stagedSelectors.isEmpty()) {
+      return false;
     }
-    if (deletion.getSelector().getErase()) {
-      erasures.computeIfAbsent(deletion.getVertex(), _ -> new HashMap<>()).put(key, deletion);
-    }
-  }
-
-  boolean isBeingErased(
-      Slice vertex,
-      EdgeDirection direction,
-      Slice label,
-      int sourceShard,
-      long version,
-      long timestampMs) {
-    return erasures.getOrDefault(vertex, Map.of()).values().stream()
+    List<DeleteEdges> selectors = stagedSelectors.getOrDefault(owner, List.of());
+    graph.readBytes += (long) COMPARISON_BYTES * Math.max(1, selectors.size());
+    graph.checkReadLimit();
+    return selectors.stream()
         .anyMatch(
-            erasure ->
-                erasure.includesVersion(sourceShard, version)
-                    && SelectedEdgeCursor.selectsEdge(
-                        erasure.getSelector(), direction, label, timestampMs));
+            selector -> SelectedEdgeCursor.selectsEdge(selector, direction, label, timestampMs));
   }
 
   /** Returns the version of the delete. */
   private long deleteVertex(Deletion deletion) {
     Slice vertex = deletion.getVertex();
-    verticesBeingDeleted.remove(vertex);
-    Cause cause = deletion.getSelector().getErase() ? Cause.ERASURE : Cause.WRITE;
+    Cause cause = deletion.isErasure() ? Cause.ERASURE : Cause.WRITE;
     long version = graph.appendVertexChange(vertex, graph.findVertex(vertex), null, cause);
     if (graph.hasEdges(deletion.getSelector())) {
       graph.ensureVertex(vertex);

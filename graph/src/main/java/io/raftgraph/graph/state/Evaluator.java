@@ -20,9 +20,12 @@ import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.Limits;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
@@ -56,6 +59,7 @@ public final class Evaluator {
   private final PendingChanges changes;
   private final PendingGraph graph;
   private final DeletionEvaluator deletions;
+  private final RunningDeletions runningDeletions;
   private final MutationEvaluator mutations;
   private final MirrorEvaluator mirrors;
   private long loggedTimeMs;
@@ -83,10 +87,12 @@ public final class Evaluator {
     versionOffset = Versions.getOffset(epoch);
     rebuildTimes = RebuildTimes.read(state);
     graph = new PendingGraph(state.getGraph(), entry, changes, versionOffset);
-    mirrors = new MirrorEvaluator(state, this, entry, graph);
-    deletions = new DeletionEvaluator(state, this, graph);
+    runningDeletions = new RunningDeletions(state, this, graph);
+    mirrors = new MirrorEvaluator(state, this, entry, graph, runningDeletions);
+    deletions = new DeletionEvaluator(state, this, graph, runningDeletions);
     mutations =
-        new MutationEvaluator(state, entry, graph, deletions, results, versionOffset, schema);
+        new MutationEvaluator(
+            state, entry, graph, deletions, runningDeletions, results, versionOffset, schema);
     SystemValue storedSchema = state.getSystemValue(ShardSchema.KEY);
     if (storedSchema != null) {
       schema.setRules(ShardSchema.decode(storedSchema.bytes()));
@@ -159,7 +165,7 @@ public final class Evaluator {
     callCount++;
     int startSize = entry.size();
     long startSequence = entry.nextSequence();
-    long startReadBytes = graph.readBytes;
+    graph.beginRequest();
     int mutationIndex = 0;
     results.begin();
     Attribution attribution = schema.getRules().state().accepted().getAttribution();
@@ -169,9 +175,7 @@ public final class Evaluator {
         if (input.position() >= prefetchedEnd) {
           prefetchedEnd = LookupPrefetcher.prefetchMutations(state.getGraph(), input);
         }
-        if (graph.readBytes - startReadBytes > Limits.MAX_READ_BYTES_PER_SHARD) {
-          throw new RejectedException(Rejection.READS_TOO_LARGE);
-        }
+        graph.checkReadLimit();
         mutations.evaluate(mutation.decode(input));
         int byteCount = entry.size() - startSize + deletions.getStagedBytes();
         if (byteCount > Limits.MAX_CHANGE_BYTES_PER_SHARD) {
@@ -262,9 +266,11 @@ public final class Evaluator {
    * condition fails. Idempotent, so it needs no outcome. An exception leaves no effect.
    *
    * @param origin the changes record all of it
+   * @return the edges of an erasure that have another version. Their puts wait until they are
+   *     deleted or {@link #unlockEdges} is called, so that the erasure's next attempt succeeds
    */
-  public void deleteEdgesAtVersions(Slice origin, WireReader input) {
-
+  public List<Slice> deleteEdgesAtVersions(Slice origin, WireReader input) {
+    List<Slice> lockedEdges = new ArrayList<>();
     openEntry();
     callCount++;
     int startSize = entry.size();
@@ -275,25 +281,39 @@ public final class Evaluator {
         if (input.position() >= prefetchedEnd) {
           prefetchedEnd = LookupPrefetcher.prefetchMutations(state.getGraph(), input);
         }
-        mutations.deleteEdgeAtVersion(mutation.decode(input));
+        mutations.deleteEdgeAtVersion(mutation.decode(input), lockedEdges);
       }
+      return lockedEdges;
     } catch (RuntimeException e) {
       rollBack(startSize, startSequence);
+      unlockEdges(lockedEdges);
       throw e;
     } finally {
       graph.clearOrigin();
     }
   }
 
+  /** Releases a result of {@link #deleteEdgesAtVersions}. */
+  public void unlockEdges(List<Slice> lockedEdges) {
+    mutations.unlockEdges(lockedEdges);
+  }
+
+  /** Returns a view of the {@link UpdatedEdges} of the erasure under {@code key}. */
+  public Set<UpdatedEdges.Edge> getUpdatedEdges(String key) {
+    return runningDeletions.getUpdatedEdges(key);
+  }
+
+  /** Returns the version of an in half of {@code target} after all pending entries, or 0. */
+  public long findInHalfVersion(Slice target, UpdatedEdges.Edge edge) {
+    PendingGraph.Element half =
+        graph.findEdge(target, EdgeDirection.IN, edge.label(), edge.source(), edge.key());
+    return half == null ? 0 : half.version;
+  }
+
   /** Returns whether a running erasure of {@code target} covers its in half at {@code edge}. */
   public boolean isInHalfBeingErased(Slice target, Slice label, EdgeCursor edge) {
-    return deletions.isBeingErased(
-        target,
-        EdgeDirection.IN,
-        label,
-        state.getShardOf(edge.neighbor()),
-        edge.version(),
-        edge.timestampMs());
+    return runningDeletions.isInHalfBeingErased(
+        target, label, state.getShardOf(edge.neighbor()), edge.version(), edge.timestampMs());
   }
 
   /** Logs the last step of the {@link Deletion} under {@code key}, whose edges are all deleted. */
@@ -307,7 +327,7 @@ public final class Evaluator {
 
   /** Returns the encoded length of all unfinished deletions. */
   public long getDeletionBytes() {
-    return deletions.getRunningBytes();
+    return runningDeletions.getByteCount();
   }
 
   /**

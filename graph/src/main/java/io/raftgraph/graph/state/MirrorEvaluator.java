@@ -17,6 +17,7 @@ final class MirrorEvaluator {
   private final EntryWriter entry;
   private final GraphStore applied;
   private final PendingGraph graph;
+  private final RunningDeletions deletions;
 
   /** By source shard: the version of the last mirror, including those of pending entries. */
   private final long[] receivedVersions;
@@ -27,7 +28,13 @@ final class MirrorEvaluator {
   private final ChangeView mirror = new ChangeView();
   private final Slice encodedMirror = new Slice();
 
-  MirrorEvaluator(ShardState state, Evaluator evaluator, EntryWriter entry, PendingGraph graph) {
+  MirrorEvaluator(
+      ShardState state,
+      Evaluator evaluator,
+      EntryWriter entry,
+      PendingGraph graph,
+      RunningDeletions deletions) {
+    this.deletions = deletions;
     this.evaluator = evaluator;
     this.entry = entry;
     this.applied = state.getGraph();
@@ -88,6 +95,7 @@ final class MirrorEvaluator {
         if (isDiverged) {
           readLocalBeforeImage();
         }
+        deletions.onMirrorReceived(source, mirror);
         graph.origin.wrap(mirror.origin);
         graph.appendMirror(mirror);
       }

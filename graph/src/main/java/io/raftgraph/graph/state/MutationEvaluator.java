@@ -16,6 +16,10 @@ import io.raftgraph.protocol.v1.Change.Cause;
 import io.raftgraph.protocol.v1.Change.Operation;
 import io.raftgraph.protocol.v1.Filter;
 import io.raftgraph.protocol.v1.MutationResult.Outcome;
+import io.raftgraph.protocol.wire.WireWriter;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Turns single mutations into changes of the open entry. */
@@ -26,12 +30,17 @@ final class MutationEvaluator {
   private final EntryWriter entry;
   private final PendingGraph graph;
   private final DeletionEvaluator deletions;
+  private final RunningDeletions runningDeletions;
   private final ResultWriter results;
   private final long versionOffset;
   private final SchemaEnforcer schema;
   private final WindowLimitChecker windowLimits;
   private final PropertyMerger merger = new PropertyMerger();
   private final ChangeView edgeChange = new ChangeView();
+
+  /** The edges whose puts wait for another shard's erasure, by {@link #encodeIdentity}. */
+  private final Set<Slice> lockedEdges = new HashSet<>();
+
   private @Nullable CompiledFilter lastFilter;
 
   MutationEvaluator(
@@ -39,6 +48,7 @@ final class MutationEvaluator {
       EntryWriter entry,
       PendingGraph graph,
       DeletionEvaluator deletions,
+      RunningDeletions runningDeletions,
       ResultWriter results,
       long versionOffset,
       SchemaEnforcer schema) {
@@ -47,8 +57,9 @@ final class MutationEvaluator {
     this.entry = entry;
     this.graph = graph;
     this.deletions = deletions;
+    this.runningDeletions = runningDeletions;
     this.results = results;
-    this.windowLimits = new WindowLimitChecker(state.getGraph(), graph);
+    this.windowLimits = new WindowLimitChecker(state.getGraph(), graph, deletions);
     this.versionOffset = versionOffset;
   }
 
@@ -70,16 +81,23 @@ final class MutationEvaluator {
     }
   }
 
-  /** See {@link Evaluator#deleteEdgesAtVersions}. */
-  void deleteEdgeAtVersion(MutationView delete) {
+  /** See {@link Evaluator#deleteEdgesAtVersions}. Adds an edge that it locks to {@code locks}. */
+  void deleteEdgeAtVersion(MutationView delete, List<Slice> locks) {
     Element edge = findEdge(delete);
     if (edge != null && edge.version == delete.expectedVersion) {
       appendEdgeChange(delete, edge, null, edge.timestampMs);
+    } else if (edge != null && delete.cause == Cause.ERASURE) {
+      locks.add(encodeIdentity(delete));
+      lockedEdges.add(locks.getLast());
     }
   }
 
+  void unlockEdges(List<Slice> locks) {
+    locks.forEach(lockedEdges::remove);
+  }
+
   private void putVertex(MutationView put) {
-    deletions.checkNotBeingDeleted(put.vertex);
+    runningDeletions.checkNotBeingDeleted(put.vertex);
     Element vertex = checkCondition(put, graph.findVertex(put.vertex));
     Slice after =
         schema.checkPut(put, merger.applyPut(vertex == null ? null : vertex.properties, put));
@@ -93,14 +111,14 @@ final class MutationEvaluator {
   }
 
   private void deleteVertex(MutationView delete) {
-    deletions.checkNotBeingDeleted(delete.vertex);
+    runningDeletions.checkNotBeingDeleted(delete.vertex);
     Element vertex =
         checkCondition(
             delete, deletions.isStaged(delete.vertex) ? null : graph.findVertex(delete.vertex));
     if (vertex == null) {
 
       results.addResult(Outcome.UNCHANGED, 0);
-    } else if (delete.requiresNoEdges && graph.hasEdges(delete.parseSelector())) {
+    } else if (delete.requiresNoEdges && deletions.hasRemainingEdges(delete.parseSelector())) {
       throw new RejectedException(Rejection.VERTEX_HAS_EDGES);
     } else if (deletions.stage(delete)) {
       results.addResult(Outcome.DELETED, 0);
@@ -111,7 +129,11 @@ final class MutationEvaluator {
   }
 
   private void putEdge(MutationView put) {
-    Element edge = checkCondition(put, findEdge(put));
+    Element edge = findEdge(put);
+    if (edge != null && (runningDeletions.isBeingErased(put, edge) || isLocked(put))) {
+      throw new RejectedException(Rejection.DELETION_IN_PROGRESS);
+    }
+    checkCondition(put, edge);
     Slice after = schema.checkPut(put, merger.applyPut(edge == null ? null : edge.properties, put));
     if (edge == null) {
       graph.ensureOwner(put.vertex);
@@ -124,8 +146,10 @@ final class MutationEvaluator {
             || put.keepsTimestamp
             || (put.keepsLaterTimestamp && edge.timestampMs > put.timestampMs);
     long timestampMs = keepsTimestamp ? edge.timestampMs : put.timestampMs;
-    if (timestampMs == edge.timestampMs && after.equals(edge.properties)) {
-
+    // Only a new version lets the edge survive a deletion that began before this put.
+    if (timestampMs == edge.timestampMs
+        && after.equals(edge.properties)
+        && !runningDeletions.isBeingDeleted(put, edge)) {
       results.addResult(Outcome.UNCHANGED, edge.version);
     } else {
       results.addResult(Outcome.UPDATED, appendPut(put, edge, after, timestampMs));
@@ -137,7 +161,7 @@ final class MutationEvaluator {
       MutationView put, @Nullable Element before, Slice after, long timestampMs) {
     long version = appendEdgeChange(put, before, after, timestampMs);
     if (!put.windowLimits.isEmpty()) {
-      windowLimits.checkLimits(put, timestampMs);
+      windowLimits.checkLimits(put, after, timestampMs);
     }
     return version;
   }
@@ -161,13 +185,28 @@ final class MutationEvaluator {
     edgeChange.key.wrap(mutation.key);
     edgeChange.timestampMs = timestampMs;
     edgeChange.edgeVersion = entry.nextSequence() + versionOffset;
-    boolean isErased = after == null && before != null && deletions.isBeingErased(mutation, before);
+    boolean isErased =
+        after == null && before != null && runningDeletions.isBeingErased(mutation, before);
+    if (after == null && !lockedEdges.isEmpty()) {
+      lockedEdges.remove(encodeIdentity(mutation));
+    }
     PendingGraph.setImages(edgeChange, before, after, isErased ? Cause.ERASURE : mutation.cause);
     graph.appendEdgeChange(edgeChange);
     if (state.getShardOf(mutation.target) == state.getShard()) {
       graph.appendMirror(edgeChange);
     }
     return edgeChange.edgeVersion;
+  }
+
+  private boolean isLocked(MutationView mutation) {
+    return !lockedEdges.isEmpty() && lockedEdges.contains(encodeIdentity(mutation));
+  }
+
+  private static Slice encodeIdentity(MutationView edge) {
+    WireWriter output = new WireWriter();
+    List.of(edge.vertex, edge.label, edge.target, edge.key)
+        .forEach(field -> field.writeDelimited(output));
+    return Slice.of(output.toByteArray());
   }
 
   private @Nullable Element findEdge(MutationView mutation) {

@@ -2,14 +2,18 @@ package io.raftgraph.graph.state;
 
 import io.raftgraph.graph.log.ChangeView;
 import io.raftgraph.graph.log.EntryWriter;
+import io.raftgraph.graph.mutation.Rejection;
+import io.raftgraph.graph.mutation.Rejection.RejectedException;
 import io.raftgraph.graph.store.EdgeCursor;
 import io.raftgraph.graph.store.EdgeDirection;
 import io.raftgraph.graph.store.GraphStore;
 import io.raftgraph.graph.store.PropertyReader;
+import io.raftgraph.graph.store.PropertySource;
 import io.raftgraph.graph.store.SizedPropertySource;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.store.VertexCursor;
 import io.raftgraph.graph.traversal.WindowTotal;
+import io.raftgraph.protocol.Limits;
 import io.raftgraph.protocol.v1.Change.Cause;
 import io.raftgraph.protocol.v1.Change.Operation;
 import io.raftgraph.protocol.v1.DeleteEdges;
@@ -47,6 +51,17 @@ final class PendingGraph {
     }
   }
 
+  /** A test of an edge half, whose arguments are valid only during the call. */
+  @FunctionalInterface
+  interface EdgePredicate {
+    boolean matches(
+        EdgeDirection direction,
+        Slice label,
+        Slice neighbor,
+        long timestampMs,
+        PropertySource properties);
+  }
+
   /** Listing and opening an edge list takes about as long as merging this many property bytes. */
   private static final int LIST_BYTES = 512;
 
@@ -54,9 +69,15 @@ final class PendingGraph {
   private static final int PENDING_EDGE_BYTES = 64;
 
   /**
-   * The properties that all look-ups have returned, plus {@link #LIST_BYTES} per listed edge list.
+   * The properties that the look-ups since {@link #beginRequest} have returned, plus {@link
+   * #LIST_BYTES} per listed edge list.
    */
   long readBytes;
+
+  /** The part of {@link #readBytes} that the pending changes of earlier requests caused. */
+  private long transientReadBytes;
+
+  private long requestSequence;
 
   /** The origin of the changes that are appended. Empty between the calls of the evaluator. */
   final Slice origin = new Slice();
@@ -92,6 +113,32 @@ final class PendingGraph {
     this.changes = changes;
   }
 
+  void beginRequest() {
+    readBytes = 0;
+    transientReadBytes = 0;
+    requestSequence = entry.nextSequence();
+  }
+
+  /**
+   * @throws RejectedException if the request has read too much. The rejection is final only if it
+   *     does not depend on what other requests have pending
+   */
+  void checkReadLimit() {
+    if (readBytes > Limits.MAX_READ_BYTES_PER_SHARD) {
+      throw new RejectedException(
+          readBytes - transientReadBytes > Limits.MAX_READ_BYTES_PER_SHARD
+              ? Rejection.READS_TOO_LARGE
+              : Rejection.DELETION_IN_PROGRESS);
+    }
+  }
+
+  private void chargePendingChange(long sequence, int byteCount) {
+    readBytes += PENDING_EDGE_BYTES + byteCount;
+    if (sequence < requestSequence) {
+      transientReadBytes += PENDING_EDGE_BYTES + byteCount;
+    }
+  }
+
   @Nullable Element findVertex(Slice vertex) {
     if (findPendingVertex(vertex)) {
       return pending.isPut() ? foundVertex.set(pending.getVertexVersion(), 0, pending.after) : null;
@@ -116,28 +163,40 @@ final class PendingGraph {
 
   /** Returns whether {@code selector} matches an edge. The cost follows the pending changes. */
   boolean hasEdges(DeleteEdges selector) {
+    return hasEdges(selector, (_, _, _, _, _) -> true);
+  }
+
+  /** Passes the edges of {@code selector} to {@code predicate} until it returns true. */
+  boolean hasEdges(DeleteEdges selector, EdgePredicate predicate) {
     SelectedEdgeCursor cursor = new SelectedEdgeCursor(applied, selector);
     readBytes += (long) LIST_BYTES * cursor.getListCount();
     while (cursor.next()) {
       EdgeCursor edge = cursor.edge();
-
-      if (!findPendingEdge(
+      if (findPendingEdge(
           cursor.vertex(), cursor.direction(), cursor.label(), edge.neighbor(), edge.key())) {
+        chargePendingChange(pending.sequence, edge.neighbor().length() + edge.key().length());
+      } else if (predicate.matches(
+          cursor.direction(), cursor.label(), edge.neighbor(), edge.timestampMs(), edge)) {
         return true;
       }
-      readBytes += PENDING_EDGE_BYTES + edge.neighbor().length() + edge.key().length();
     }
     long ownerHash = hashVertex(cursor.vertex());
     ChangeView put = new ChangeView();
     for (long sequence = changes.findNewestOfOwner(ownerHash);
         sequence != PendingChanges.NONE;
         sequence = changes.findOlderOfOwner(sequence)) {
-      readBytes += PENDING_EDGE_BYTES + changes.getChange(sequence).length();
+      chargePendingChange(sequence, changes.getChange(sequence).length());
       if (put.decode(changes.getChange(sequence)).isPut()
           && cursor.selects(put)
           && findPendingEdge(
               put.getOwner(), put.getDirection(), put.label, put.getNeighbor(), put.key)
-          && pending.sequence == sequence) {
+          && pending.sequence == sequence
+          && predicate.matches(
+              put.getDirection(),
+              put.label,
+              put.getNeighbor(),
+              put.timestampMs,
+              (name, reader) -> reader.wrap(put.after).find(name))) {
         return true;
       }
     }
@@ -153,7 +212,7 @@ final class PendingGraph {
     for (long sequence = changes.findNewestOfOwner(hashVertex(source));
         sequence != PendingChanges.NONE;
         sequence = changes.findOlderOfOwner(sequence)) {
-      readBytes += PENDING_EDGE_BYTES + changes.getChange(sequence).length();
+      chargePendingChange(sequence, changes.getChange(sequence).length());
       if (change.decode(changes.getChange(sequence)).isInEdge()
           || !change.source.equals(source)
           || !change.label.equals(label)

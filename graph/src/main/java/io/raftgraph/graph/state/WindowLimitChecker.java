@@ -4,6 +4,7 @@ import io.raftgraph.graph.mutation.MutationView;
 import io.raftgraph.graph.mutation.Rejection;
 import io.raftgraph.graph.mutation.Rejection.RejectedException;
 import io.raftgraph.graph.store.GraphStore;
+import io.raftgraph.graph.store.PropertyReader;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.traversal.WindowTotal;
 import io.raftgraph.protocol.v1.Value;
@@ -15,24 +16,28 @@ import java.util.List;
 final class WindowLimitChecker {
   private final GraphStore applied;
   private final PendingGraph graph;
+  private final DeletionEvaluator deletions;
+  private final PropertyReader properties = new PropertyReader();
   private final WindowTotal total = new WindowTotal();
   private Slice lastEncodedLimits = new Slice();
   private List<WindowLimit> lastLimits = List.of();
 
-  WindowLimitChecker(GraphStore applied, PendingGraph graph) {
+  WindowLimitChecker(GraphStore applied, PendingGraph graph, DeletionEvaluator deletions) {
+    this.deletions = deletions;
     this.applied = applied;
     this.graph = graph;
   }
 
   /**
-   * Checks the limits of {@code put}, whose change is already pending with {@code timestampMs}.
+   * Checks the limits of {@code put}, whose change is already pending with the properties {@code
+   * after} and {@code timestampMs}.
    *
    * <p>A window has no upper bound. So the last write to any period of {@code window_ms} has seen
    * all of that period, in whatever order the timestamps arrive.
    *
    * @throws RejectedException if the caller must roll back the request
    */
-  void checkLimits(MutationView put, long timestampMs) {
+  void checkLimits(MutationView put, Slice after, long timestampMs) {
     if (!put.windowLimits.equals(lastEncodedLimits)) {
       lastLimits = put.parseWindowLimits();
       lastEncodedLimits = put.windowLimits.copy();
@@ -43,6 +48,12 @@ final class WindowLimitChecker {
       long fromMs =
           timestampMs < Long.MIN_VALUE + lengthMs ? Long.MIN_VALUE : timestampMs - lengthMs;
       Slice property = Slice.of(limit.getProperty());
+      // A misspelled name would otherwise disable the limit.
+      if (limit.hasMaxSum() && !properties.wrap(after).find(property)) {
+        throw new RejectedException(
+            Rejection.WINDOW_NOT_NUMERIC,
+            ": this edge has no property with the name in if_within[" + index + "].property");
+      }
       loadTotal(put, fromMs, limit.hasMaxSum() ? List.of(property) : List.of());
       if (limit.hasMaxCount() && total.getEdgeCount() > limit.getMaxCount()) {
         throw createRefusal(index, "max_count");
@@ -65,6 +76,7 @@ final class WindowLimitChecker {
           case INCOMPLETE_SUMMARIES -> throw new RejectedException(Rejection.DELETION_IN_PROGRESS);
         };
     graph.addPendingOutEdges(put.vertex, put.label, fromMs, total);
+    deletions.subtractStagedEdges(put.vertex, put.label, fromMs, total);
   }
 
   /** A sum with a fraction is first rounded to a double, as a query would report it. */

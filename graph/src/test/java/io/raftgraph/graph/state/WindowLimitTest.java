@@ -154,6 +154,31 @@ final class WindowLimitTest {
   }
 
   @Test
+  void putWithoutThePropertyOfItsLimitIsRefused() {
+    WindowLimit.Builder limit = createSumLimit(Value.newBuilder().setIntegerValue(10));
+    assertThat(evaluate(createPut(0, 0, createInteger(50), limit.clone().setProperty("Amount"))))
+        .startsWith("WINDOW_NOT_NUMERIC");
+    assertThat(evaluate(createPut(0, 0, Property.newBuilder(), limit)))
+        .startsWith("WINDOW_NOT_NUMERIC");
+    assertThat(evaluate(createPut(0, 0, Property.newBuilder()))).startsWith("CREATED");
+    assertThat(evaluate(createPut(1, 0, createInteger(10), limit))).startsWith("CREATED");
+  }
+
+  @Test
+  void pendingChangesOfOtherRequestsCauseNoFinalRefusal() throws IOException {
+    Property.Builder note = Property.newBuilder().setStringValue("x".repeat(100_000));
+    IntStream.range(0, 30).forEach(key -> evaluate(createPut(key, 0, note)));
+    WindowLimit.Builder limit = WindowLimit.newBuilder().setWindowMs(1).setMaxCount(100);
+    List<Mutation> puts =
+        IntStream.range(100, 130)
+            .mapToObj(key -> createPut(key, 10, createInteger(1), limit))
+            .toList();
+    assertThat(shard.evaluate(puts)).isNull();
+    shard.commitAll();
+    assertThat(TestShard.describeResults(shard.evaluate(puts))).hasSameSizeAs(puts);
+  }
+
+  @Test
   void invalidLimitsAreRefused() {
     Map.of(
             WindowLimit.newBuilder().setMaxCount(1), "if_within[0].window_ms must be at least 1",

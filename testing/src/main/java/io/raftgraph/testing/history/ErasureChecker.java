@@ -1,6 +1,5 @@
 package io.raftgraph.testing.history;
 
-import com.google.common.collect.Iterables;
 import io.raftgraph.protocol.v1.Change;
 import io.raftgraph.protocol.v1.Mutation;
 import io.raftgraph.protocol.v1.MutationResult;
@@ -11,7 +10,8 @@ import java.util.NavigableMap;
 /**
  * Checks that an acknowledged erasure leaves no in edge that its source's shard had saved before
  * the erasure was sent, whether or not the write of that edge was acknowledged. A plain delete must
- * leave none whose write had been acknowledged, also with {@code wait_for: SOURCE}.
+ * leave none whose write had been acknowledged, also with {@code wait_for: SOURCE}. Only the latter
+ * spares an edge that is updated meanwhile.
  */
 final class ErasureChecker {
   private final CommittedLog log;
@@ -62,10 +62,16 @@ final class ErasureChecker {
         result.getOutcome() == MutationResult.Outcome.DELETED
             ? result.getVersion()
             : timelines.get(log.getShard(inHalf)).getHighestSequence(operation.endNs());
-    // A later change is the delete, or a concurrent update that may survive.
-    long nextSequence =
-        Iterables.get(log.getTimeline(inHalf).keySet(), savedChanges.size(), Long.MAX_VALUE);
-    if (nextSequence > lastSequence) {
+    // An update may have moved the edge out of the selection before the deletion started.
+    boolean isRemoved =
+        log.getTimeline(inHalf).headMap(lastSequence, true).values().stream()
+            .skip(savedChanges.size())
+            .anyMatch(
+                change ->
+                    !isErasure
+                        || !change.hasAfter()
+                        || !MutationRules.selectsHalf(deletion, inHalf, change));
+    if (!isRemoved) {
       throw new PromiseViolation(
           isErasure ? "erasure" : "deletion", operation, "left the earlier edge", saved);
     }

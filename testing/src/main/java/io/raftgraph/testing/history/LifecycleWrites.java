@@ -1,5 +1,6 @@
 package io.raftgraph.testing.history;
 
+import io.raftgraph.client.Mutations;
 import io.raftgraph.protocol.v1.DeleteEdges;
 import io.raftgraph.protocol.v1.Filter;
 import io.raftgraph.protocol.v1.PutEdge;
@@ -26,7 +27,7 @@ final class LifecycleWrites {
     boolean ifExists = random.nextBoolean();
     Filter ifMatch = WorkloadFilters.createFilter(random, () -> Workload.COUNT_PROPERTY, 2);
     switch (random.nextInt(10)) {
-      case 0, 1 -> workload.addPutVertex(write, vertex).setIfExists(ifExists).setIfMatch(ifMatch);
+      case 0, 1 -> workload.addPutVertex(write, vertex).setIfMatch(ifMatch);
       case 2, 3, 4 ->
           workload.addPutEdge(
               write,
@@ -35,7 +36,6 @@ final class LifecycleWrites {
                   .setLabel(Workload.EDGE_LABEL)
                   .setTarget(workload.pickVertex())
                   .setTimestampMs(drawTimestampMs())
-                  .setIfExists(ifExists)
                   .setIfMatch(ifMatch));
       case 5, 6 ->
           write
@@ -44,7 +44,6 @@ final class LifecycleWrites {
               .setSource(vertex)
               .setLabel(Workload.EDGE_LABEL)
               .setTarget(workload.pickVertex())
-              .setIfExists(ifExists)
               .setIfMatch(ifMatch)
               .setErase(random.nextBoolean());
       case 7 ->
@@ -52,10 +51,13 @@ final class LifecycleWrites {
               .addMutationsBuilder()
               .getDeleteVertexBuilder()
               .setVertex(vertex)
-              .setIfExists(ifExists)
               .setIfMatch(ifMatch)
               .setErase(random.nextInt(4) > 0);
       default -> write.addMutationsBuilder().setDeleteEdges(createDeleteEdges(vertex));
+    }
+    int last = write.getMutationsCount() - 1;
+    if (ifExists && !write.getMutations(last).hasDeleteEdges()) {
+      write.setMutations(last, Mutations.withIfExists(write.getMutations(last)));
     }
     return write.build();
   }

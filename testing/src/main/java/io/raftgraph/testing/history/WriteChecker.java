@@ -242,8 +242,24 @@ final class WriteChecker {
                         half ->
                             delete.afterSequence() < half.getSequence()
                                 && half.getSequence() <= delete.lastSequence()
-                                && MutationRules.selectsHalf(
-                                    delete.mutation(), ElementId.of(half), half)));
+                                && coversHalf(delete, half)));
+  }
+
+  /** An erasure also covers an in half that an update moved out of its window while it ran. */
+  private boolean coversHalf(RangeDelete delete, Change half) {
+    ElementId element = ElementId.of(half);
+    boolean followsUpdates =
+        element.kind() == ElementId.Kind.IN_HALF && MutationRules.isErasure(delete.mutation());
+    for (Change state :
+        log.getTimeline(element).headMap(half.getSequence(), false).reversed().values()) {
+      if (state.hasAfter() && MutationRules.selectsHalf(delete.mutation(), element, state)) {
+        return true;
+      }
+      if (!followsUpdates || !state.hasAfter() || state.getSequence() <= delete.afterSequence()) {
+        break;
+      }
+    }
+    return false;
   }
 
   /** Returns the successful result of a mutation, on which all attempts must agree. */

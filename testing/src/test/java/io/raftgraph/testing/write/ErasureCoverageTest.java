@@ -4,14 +4,19 @@ import static io.raftgraph.testing.simulation.BlockingCluster.findVertex;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raftgraph.client.Mutations;
+import io.raftgraph.graph.state.Deletion;
 import io.raftgraph.protocol.v1.Change;
 import io.raftgraph.protocol.v1.DeleteEdges;
+import io.raftgraph.protocol.v1.Edge;
+import io.raftgraph.protocol.v1.FinalizeUpgradeRequest;
+import io.raftgraph.protocol.v1.FinalizeUpgradeResponse;
 import io.raftgraph.protocol.v1.Mutation;
 import io.raftgraph.protocol.v1.MutationResult;
 import io.raftgraph.protocol.v1.Step;
 import io.raftgraph.protocol.v1.TraverseRequest;
 import io.raftgraph.protocol.v1.Vertex;
 import io.raftgraph.protocol.v1.VertexId;
+import io.raftgraph.protocol.v1.WriteRequest;
 import io.raftgraph.protocol.v1.WriteResponse;
 import io.raftgraph.testing.simulation.BlockingCluster;
 import java.time.Duration;
@@ -137,6 +142,77 @@ final class ErasureCoverageTest {
         .filteredOn(change -> change.getOperation().name().matches("DELETE_.*_EDGE"))
         .hasSize(isRemoteInEdge ? 2001 : 2002)
         .allMatch(change -> change.getCause() == Change.Cause.ERASURE && !change.hasBefore());
+  }
+
+  /** Each update also moves its edge out of the erasure's window, and one edge is never at rest. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void erasureCoversEdgesThatAreUpdatedMeanwhile(boolean restartsTarget) {
+    if (restartsTarget) {
+      cluster.call(FinalizeUpgradeRequest.getDefaultInstance(), FinalizeUpgradeResponse.parser());
+    }
+    int edgeCount = 3000;
+    cluster.write(
+        IntStream.range(0, edgeCount)
+            .mapToObj(
+                key -> Mutations.putEdge(payer, "paid", payee, "k" + key, key, Map.of("name", "a")))
+            .toList());
+    Mutation.Builder erase = Mutation.newBuilder();
+    erase
+        .getDeleteEdgesBuilder()
+        .setVertex(payee)
+        .setDirection(DeleteEdges.Direction.IN)
+        .setToMs(edgeCount)
+        .setErase(true);
+    WriteRequest request =
+        Mutations.createRequest(erase.build()).toBuilder()
+            .setRequestId("erasure")
+            .setTimeoutMs(30_000)
+            .build();
+    CompletableFuture<byte[]> erasure = cluster.send(sourceNodeId, request);
+    cluster.runUntil(
+        () -> cluster.getReplica(targetNodeId, 0).getState().hasSystemValues(Deletion.KEY_PREFIX));
+
+    cluster.send(sourceNodeId, createUpdate("new", edgeCount - 1));
+    int updateCount = 0;
+    for (boolean needsRestart = restartsTarget; !erasure.isDone(); updateCount++) {
+      assertThat(updateCount).isLessThan(100_000);
+      for (int key : List.of(0, edgeCount / 2, updateCount % edgeCount)) {
+        cluster.send(sourceNodeId, createUpdate("k" + key, edgeCount + updateCount));
+      }
+      if (needsRestart && hasUpdatedInHalf()) {
+        needsRestart = false;
+        cluster.crashNode(targetNodeId, Duration.ofMillis(100));
+        cluster.runFor(Duration.ofSeconds(2));
+      }
+      cluster.runFor(Duration.ofNanos(200_000));
+    }
+
+    assertThat(erasure).isCompleted();
+    assertThat(hasUpdatedInHalf()).isTrue();
+    List<Edge> edges =
+        cluster
+            .traverse(
+                TraverseRequest.newBuilder()
+                    .addStart(payer)
+                    .addSteps(Step.getDefaultInstance())
+                    .setResult(TraverseRequest.Result.EDGES)
+                    .build())
+            .getEdgesList();
+    assertThat(edges).filteredOn(edge -> edge.getPropertiesCount() > 1).isEmpty();
+    assertThat(edges).extracting(Edge::getKey).contains("new");
+    assertThat(cluster.getReplica(targetNodeId, 0).getState().listSystemValues("erasure"))
+        .isEmpty();
+  }
+
+  private boolean hasUpdatedInHalf() {
+    return cluster.getChanges(0).stream()
+        .anyMatch(change -> change.hasBefore() && change.hasAfter());
+  }
+
+  private WriteRequest createUpdate(String key, long timestampMs) {
+    return Mutations.createRequest(
+        Mutations.putEdge(payer, "paid", payee, key, timestampMs, Map.of("uses", timestampMs)));
   }
 
   private void saveEdgeWithoutMirror(boolean isUpdate) {

@@ -52,6 +52,16 @@ final class WriteConditionIT extends SharedClusterBase {
 
   @ParameterizedTest
   @EnumSource
+  void ifExistsFalseIsRefused(ClientInterface api) {
+    Mutation.Builder put =
+        createPayment(Elements.createVertexId("account", "new-" + api), "pending").toBuilder();
+    put.getPutEdgeBuilder().setIfExists(false);
+    assertThatThrownBy(() -> api.sendRequest(cluster, Mutations.createRequest(put.build())))
+        .hasMessageContaining("set expected_version to 0");
+  }
+
+  @ParameterizedTest
+  @EnumSource
   void paymentAboveTheLimitIsRefusedAndItsRetryKeepsThatOutcome(ClientInterface api) {
     VertexId card = Elements.createVertexId("card", "limited-" + api);
     cluster.getClient().write(createLimitedPayment(card, "p1", 700));
