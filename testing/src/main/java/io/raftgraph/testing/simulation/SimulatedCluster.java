@@ -6,6 +6,7 @@ import io.raftgraph.engine.metadata.Placement;
 import io.raftgraph.engine.runtime.NodeConfig;
 import io.raftgraph.engine.runtime.Settings;
 import io.raftgraph.engine.runtime.Topology;
+import io.raftgraph.engine.wire.FeatureRange;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.protocol.v1.NodeInfo;
@@ -107,9 +108,17 @@ final class SimulatedCluster implements AutoCloseable {
     new SuspensionChecker(this).start();
   }
 
+  /** Has the highest feature level, like the map of {@code admin init}. */
   ClusterMap createDefaultMap(List<NodeInfo> nodes) {
+    return createMap(nodes, FeatureRange.SUPPORTED.max());
+  }
+
+  ClusterMap createMap(List<NodeInfo> nodes, int featureLevel) {
     return Placement.createMap(
-        nodes, profile.shardCount(), profile.replicaCount(), scheduler.getRandom());
+            nodes, profile.shardCount(), profile.replicaCount(), scheduler.getRandom())
+        .toBuilder()
+        .setFeatureLevel(featureLevel)
+        .build();
   }
 
   /** Returns the profile's settings, with {@code overrides}. */

@@ -33,13 +33,17 @@ final class Simulation implements AutoCloseable {
 
   /** Starts the cluster, its clients and its consumers. */
   Simulation(Scheduler scheduler, Profile profile, Coverage coverage) {
-    this(scheduler, profile, coverage, Clients.DEFAULT_THINK_TIME_NS);
+    this(new SimulatedCluster(scheduler, profile, coverage));
+  }
+
+  Simulation(SimulatedCluster cluster) {
+    this(cluster, Clients.DEFAULT_THINK_TIME_NS);
     consumers.startShardConsumers();
   }
 
-  private Simulation(Scheduler scheduler, Profile profile, Coverage coverage, long thinkTimeNs) {
-    cluster = new SimulatedCluster(scheduler, profile, coverage);
-    cluster.logEvent(profile.toString());
+  private Simulation(SimulatedCluster cluster, long thinkTimeNs) {
+    this.cluster = cluster;
+    cluster.logEvent(cluster.profile.toString());
     clients = new Clients(cluster);
     faults = new FaultInjector(cluster);
     consumers = new Consumers(cluster, clients.history);
@@ -157,7 +161,8 @@ final class Simulation implements AutoCloseable {
     Scheduler scheduler = new Scheduler(new SplittableRandom(seed));
     Profile profile = Profile.draw(scheduler, hasIndex);
     profile = profile.withFaults(IDLE_TIME_FACTOR * profile.faultIntervalNs(), profile.faults());
-    try (Simulation simulation = new Simulation(scheduler, profile, coverage, IDLE_THINK_TIME_NS)) {
+    try (Simulation simulation =
+        new Simulation(new SimulatedCluster(scheduler, profile, coverage), IDLE_THINK_TIME_NS)) {
       simulation.faults.startRandomFaults();
       scheduler.runFor(IDLE_TIME_FACTOR * FAULT_PHASE_NS);
       simulation.consumers.startShardConsumers();

@@ -41,7 +41,14 @@ final class UpgradeSimulation {
 
   static void runSeed(long seed, Coverage coverage) {
     Scheduler scheduler = new Scheduler(new SplittableRandom(seed));
-    try (Simulation simulation = new Simulation(scheduler, Profile.draw(scheduler), coverage)) {
+    // No other run has the behavior of a cluster whose upgrade to this release is not finalized.
+    SimulatedCluster cluster =
+        new SimulatedCluster(
+            scheduler,
+            Profile.draw(scheduler),
+            coverage,
+            (newCluster, nodes) -> newCluster.createMap(nodes, FeatureRange.SUPPORTED.min()));
+    try (Simulation simulation = new Simulation(cluster)) {
       new UpgradeSimulation(simulation).runAndCheck();
     }
   }
