@@ -75,7 +75,7 @@ final class AnchorOperators {
                     row,
                     lookUp.slot(),
                     lookUp.labels().stream()
-                        .map(label -> new VertexId(label, key))
+                        .map(label -> execution.getReader().toCurrent(new VertexId(label, key)))
                         .filter(id -> !execution.getReader().isDeleted(id))
                         .toList(),
                     execution,
@@ -95,7 +95,12 @@ final class AnchorOperators {
                   getDistinctStrings(elementIds.evaluate(row.slots(), execution))) {
                 Object decoded = DataMapping.decodeElementId(elementId);
                 Object element =
-                    decoded instanceof EdgeId id ? new Edge(id, 0, Map.of(), 0) : decoded;
+                    switch (decoded) {
+                      case EdgeId id ->
+                          new Edge(execution.getReader().toCurrent(id), 0, Map.of(), 0);
+                      case VertexId id -> execution.getReader().toCurrent(id);
+                      case null, default -> null;
+                    };
                 if (element != null && ValueType.of(element) == lookUp.type()) {
                   elements.add(element);
                 }

@@ -99,12 +99,10 @@ public final class CompiledStatement {
     IndexCommand command = plan.statement().command();
     return transaction.runStatement(
         isWriting(),
+        plan.writeTargets(),
         budget,
         (reader, writer) -> {
           reader.checkNames(plan.statement().schemaNames());
-          if (plan.rereadsWrittenEdges()) {
-            reader.recordEdgeVersions();
-          }
           if (!isExplain() && command != null) {
             transaction.addIndexCommand(command);
           } else if (!isExplain()) {

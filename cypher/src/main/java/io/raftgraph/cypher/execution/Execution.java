@@ -113,7 +113,7 @@ final class Execution implements Environment {
 
   @Override
   public void requireNotDeleted(VertexId vertex) {
-    reader.requireNotDeleted(vertex);
+    reader.requireNotDeletedInBuffer(vertex);
   }
 
   @Override

@@ -53,7 +53,8 @@ final class HopReader {
     List<Condition> edgeConditions = new ArrayList<>();
     List<Condition> neighborConditions = new ArrayList<>();
     List<Evaluator> checks = new ArrayList<>(residual);
-    boolean checksNeighbor = false;
+    List<Evaluator> neighborChecks = new ArrayList<>();
+    boolean pushesLimit = !overlaid && checks.isEmpty() && limit != Expansion.NO_LIMIT;
     for (PushedPredicate candidate : pushable) {
       boolean onEdge = candidate.predicate().slot() != access.neighborSlot();
       boolean onTimestamp =
@@ -64,9 +65,9 @@ final class HopReader {
               : ((onEdge || pushesNeighbor)
                   && addCondition(
                       candidate, rows, onEdge ? edgeConditions : neighborConditions, execution));
-      if (!pushed || overlaid) {
-        checks.add(candidate.original());
-        checksNeighbor |= !onEdge;
+      pushesLimit &= pushed;
+      if (!pushed || overlaid || !onEdge) {
+        (onEdge ? checks : neighborChecks).add(candidate.original());
       }
     }
     List<Expansion.Source> sources = new ArrayList<>(origins.size());
@@ -75,10 +76,7 @@ final class HopReader {
           new Expansion.Source(origin.vertex(), origin.neighbor(), windows[sources.size()]));
     }
     // One more edge than the limit shows whether there is a tie at the cut.
-    long pushedLimit =
-        overlaid || !checks.isEmpty() || limit == Expansion.NO_LIMIT
-            ? Expansion.NO_LIMIT
-            : Math.max(1, limit) + (keepTies ? 1 : 0);
+    long pushedLimit = pushesLimit ? Math.max(1, limit) + (keepTies ? 1 : 0) : Expansion.NO_LIMIT;
     Expansion expansion =
         new Expansion(
             sources,
@@ -86,18 +84,21 @@ final class HopReader {
             access.labels(),
             access.neighborLabels(),
             edgeConditions,
-            neighborConditions,
+            pushesLimit ? neighborConditions : List.of(),
             pushedLimit,
             access.properties());
-    GraphReader.EdgeVisitor checking =
-        new CheckingVisitor(origins, checks, checksNeighbor, execution, visitor);
-    execution
-        .getReader()
-        .expand(
-            expansion,
-            keepTies && pushedLimit != Expansion.NO_LIMIT
-                ? new TieReader(expansion, execution.getReader(), checking)
-                : checking);
+    GraphReader reader = execution.getReader();
+    CheckingVisitor checking =
+        new CheckingVisitor(origins, checks, neighborChecks, execution, visitor);
+    // A pushed predicate must hold for the state of the neighbor that the statement then reads.
+    checking.checksNeighbor =
+        !neighborChecks.isEmpty() && (!pushesLimit || access.rereadsNeighbor());
+    GraphReader.EdgeVisitor refilled =
+        pushesLimit && !neighborChecks.isEmpty()
+            ? new LimitRefill(expansion, reader, checking)
+            : checking;
+    reader.expand(
+        expansion, keepTies && pushesLimit ? new TieReader(expansion, reader, refilled) : refilled);
   }
 
   private static boolean restrictWindows(
@@ -134,28 +135,30 @@ final class HopReader {
     return false;
   }
 
-  private final class CheckingVisitor implements GraphReader.EdgeVisitor {
+  private final class CheckingVisitor implements LimitRefill.EdgeFilter {
     private final List<Origin> origins;
     private final List<Evaluator> checks;
-    private final boolean checksNeighbor;
+    private final List<Evaluator> neighborChecks;
     private final Execution execution;
     private final GraphReader.EdgeVisitor visitor;
+    boolean checksNeighbor;
 
     CheckingVisitor(
         List<Origin> origins,
         List<Evaluator> checks,
-        boolean checksNeighbor,
+        List<Evaluator> neighborChecks,
         Execution execution,
         GraphReader.EdgeVisitor visitor) {
       this.origins = origins;
       this.checks = checks;
-      this.checksNeighbor = checksNeighbor;
+      this.neighborChecks = neighborChecks;
       this.execution = execution;
       this.visitor = visitor;
     }
 
     @Override
     public void beginPage(List<Expansion.Match> matches, int firstSourceIndex) {
+      checksNeighbor |= !matches.isEmpty() && matches.getLast().isUnfiltered();
       if (checksNeighbor) {
         execution.prefetchVertices(
             matches.stream()
@@ -166,16 +169,22 @@ final class HopReader {
                             .id()
                             .getNeighbor(
                                 origins.get(firstSourceIndex + match.sourceIndex()).vertex()))
-                .toList());
+                .toList(),
+            access.neighborProperties());
       }
     }
 
     @Override
     public void visitEdge(int sourceIndex, Edge edge) {
+      var _ = tryVisitEdge(sourceIndex, edge);
+    }
+
+    @Override
+    public boolean tryVisitEdge(int sourceIndex, Edge edge) {
       Origin origin = origins.get(sourceIndex);
       execution.getBudget().countSteps(1);
       if (!visitor.needsEdges(sourceIndex) || isUsed(edge, access.otherEdgeSlots(), origin.row())) {
-        return;
+        return false;
       }
       Object[] slots = origin.row().slots();
       for (int slot : access.edgeSlots()) {
@@ -184,9 +193,18 @@ final class HopReader {
       if (access.neighborSlot() >= 0) {
         slots[access.neighborSlot()] = edge.id().getNeighbor(origin.vertex());
       }
-      if (Evaluator.testAll(checks, slots, execution)) {
+      boolean isAccepted =
+          Evaluator.testAll(checks, slots, execution)
+              && (!checksNeighbor || Evaluator.testAll(neighborChecks, slots, execution));
+      if (isAccepted) {
         visitor.visitEdge(sourceIndex, edge);
       }
+      return isAccepted;
+    }
+
+    @Override
+    public boolean exposesNeighbors() {
+      return access.exposesNeighbors();
     }
 
     @Override

@@ -56,7 +56,10 @@ final class KeyPrefetcher {
         Object keys = candidate.keys().evaluateOrNull(row.slots(), execution);
         Object key = keys instanceof List<?> list && list.size() == 1 ? list.getFirst() : keys;
         if (key instanceof String text) {
-          candidate.labels().forEach(label -> ids.add(new VertexId(label, text)));
+          candidate
+              .labels()
+              .forEach(
+                  label -> ids.add(execution.getReader().toCurrent(new VertexId(label, text))));
         }
       }
       if (ids.size() >= BatchingSink.BATCH_SIZE) {

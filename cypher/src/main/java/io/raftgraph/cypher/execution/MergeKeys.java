@@ -119,7 +119,7 @@ final class MergeKeys {
       List<Map<String, Object>> properties) {
     Predicate<String> isTaken =
         key -> {
-          VertexId id = new VertexId(create.label(), key);
+          VertexId id = reader.toCurrent(new VertexId(create.label(), key));
           if (chosenIds.contains(id) || reader.isDeleted(id)) {
             return true;
           }
@@ -143,9 +143,9 @@ final class MergeKeys {
       key = searchFreeKey(index -> deriveKey(hash, index), isTaken);
       freeKeysBySlot.put(create.slot(), key);
     }
-    newVerticesBySlot.put(create.slot(), new VertexId(create.label(), key));
+    newVerticesBySlot.put(create.slot(), reader.toCurrent(new VertexId(create.label(), key)));
     if (isFree) {
-      chosenIds.add(new VertexId(create.label(), key));
+      chosenIds.add(reader.toCurrent(new VertexId(create.label(), key)));
     }
     unmatchedCount += matchingVerticesBySlot.containsKey(create.slot()) ? 0 : 1;
   }

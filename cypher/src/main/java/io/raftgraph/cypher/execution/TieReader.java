@@ -11,19 +11,19 @@ import java.util.Set;
 
 /**
  * Completes an expansion whose limit is one more than needed: if its last two edges tie, it reads
- * all that tie with them.
+ * all that tie with them. An edge may move between the two reads, so the second includes the newer
+ * edges, and skips all that the first has visited.
  */
 final class TieReader implements GraphReader.EdgeVisitor {
   private final Expansion expansion;
   private final GraphReader reader;
   private final GraphReader.EdgeVisitor visitor;
 
-  /** The current source's visited edges with the timestamp {@code timestampMs}. */
-  private final Set<EdgeId> tiedEdges = new HashSet<>();
+  /** The current source's visited edges. */
+  private final Set<EdgeId> visitedEdges = new HashSet<>();
 
   private int currentSourceIndex = -1;
-  private long edgeCount;
-  private long timestampMs;
+  private long lastTimestampMs;
 
   TieReader(Expansion expansion, GraphReader reader, GraphReader.EdgeVisitor visitor) {
     this.expansion = expansion;
@@ -32,29 +32,47 @@ final class TieReader implements GraphReader.EdgeVisitor {
   }
 
   @Override
+  public void beginPage(List<Expansion.Match> matches, int firstSourceIndex) {
+    visitor.beginPage(matches, firstSourceIndex);
+  }
+
+  @Override
   public void visitEdge(int sourceIndex, Edge edge) {
-    if (sourceIndex != currentSourceIndex || edge.timestampMs() != timestampMs) {
-      tiedEdges.clear();
+    if (sourceIndex != currentSourceIndex) {
+      currentSourceIndex = sourceIndex;
+      visitedEdges.clear();
     }
-    edgeCount = sourceIndex == currentSourceIndex ? edgeCount + 1 : 1;
-    currentSourceIndex = sourceIndex;
-    timestampMs = edge.timestampMs();
-    if (edgeCount < expansion.limit()) {
-      tiedEdges.add(edge.id());
+    if (visitedEdges.size() + 1L < expansion.limit()) {
+      visitedEdges.add(edge.id());
+      lastTimestampMs = edge.timestampMs();
       visitor.visitEdge(sourceIndex, edge);
-    } else if (!tiedEdges.isEmpty()) {
-      Expansion.Source source = expansion.sources().get(sourceIndex);
-      Expansion.Source instant =
-          new Expansion.Source(
-              source.vertex(), source.neighbor(), new TimeWindow(timestampMs, timestampMs));
-      reader.expand(
-          expansion.withSources(List.of(instant), Expansion.NO_LIMIT),
-          (_, tied) -> {
-            if (!tiedEdges.contains(tied.id())) {
-              visitor.visitEdge(sourceIndex, tied);
-            }
-          });
+    } else if (edge.timestampMs() == lastTimestampMs && visitor.needsEdges(sourceIndex)) {
+      readTies();
     }
+  }
+
+  private void readTies() {
+    Expansion.Source source = expansion.sources().get(currentSourceIndex);
+    Expansion.Source newest =
+        new Expansion.Source(
+            source.vertex(),
+            source.neighbor(),
+            new TimeWindow(lastTimestampMs, source.window().lastMs()));
+    reader.expand(
+        expansion.withSources(List.of(newest), Expansion.NO_LIMIT),
+        new GraphReader.EdgeVisitor() {
+          @Override
+          public void beginPage(List<Expansion.Match> matches, int firstSourceIndex) {
+            visitor.beginPage(matches, currentSourceIndex);
+          }
+
+          @Override
+          public void visitEdge(int sourceIndex, Edge edge) {
+            if (!visitedEdges.contains(edge.id())) {
+              visitor.visitEdge(currentSourceIndex, edge);
+            }
+          }
+        });
   }
 
   @Override

@@ -66,8 +66,11 @@ final class WriteOperators {
     BoundClause.Merge merge = step.merge();
     KeyPrefetcher prefetcher = new KeyPrefetcher(step, terms);
     List<MergeKeys.Element> elements = MergeKeys.compileElements(merge.creation(), terms);
+    // The condition of an edge already tells whether its path was created.
+    boolean mayExist =
+        elements.size() > 1 || (merge.onCreate().isEmpty() && merge.onMatch().isEmpty());
     List<Creation> creations =
-        merge.creation().stream().map(update -> compileCreation(update, terms)).toList();
+        merge.creation().stream().map(update -> compileCreation(update, mayExist, terms)).toList();
     Action onCreate = compileUpdates(merge.onCreate(), terms);
     Action onMatch = compileUpdates(merge.onMatch(), terms);
     return createEager(
@@ -126,6 +129,9 @@ final class WriteOperators {
               batchSize == null || input.isEmpty()
                   ? input.size()
                   : toBatchSize(batchSize.evaluate(input.getFirst().slots(), execution));
+          if (batchSize != null) {
+            execution.getReader().beginBatches(call.feedsWrites());
+          }
           for (int start = 0; start < input.size(); start += rowsPerBatch) {
             List<Row> batch = input.subList(start, Math.min(input.size(), start + rowsPerBatch));
             prefetcher.prefetchVertices(batch, execution);
@@ -188,7 +194,8 @@ final class WriteOperators {
     };
   }
 
-  private static Creation compileCreation(Update update, TermCompiler terms) {
+  /** {@code mayExist} is whether nothing depends on the absence of a vertex that it creates. */
+  private static Creation compileCreation(Update update, boolean mayExist, TermCompiler terms) {
     return switch (update) {
       case Update.CreateVertex create -> {
         Evaluator properties = terms.compile(create.properties());
@@ -199,7 +206,7 @@ final class WriteOperators {
                     .createVertex(
                         create.label(),
                         toInitialProperties(properties.evaluate(slots, execution), keys != null),
-                        keys != null,
+                        mayExist,
                         keys == null ? null : keys.findFreeKey(create.slot()));
       }
       case Update.CreateEdge create -> {
@@ -225,7 +232,7 @@ final class WriteOperators {
   private static Action compileUpdate(Update update, TermCompiler terms) {
     return switch (update) {
       case Update.CreateVertex _, Update.CreateEdge _ -> {
-        Creation creation = compileCreation(update, terms);
+        Creation creation = compileCreation(update, false, terms);
         yield (slots, execution) -> creation.apply(slots, execution, null);
       }
       case Update.AssignPath assign -> {

@@ -30,8 +30,13 @@ public record Expansion(
    */
   public record Source(VertexId vertex, @Nullable VertexId neighbor, TimeWindow window) {}
 
-  /** An edge of {@code sources.get(sourceIndex)}. */
-  public record Match(int sourceIndex, Edge edge) {}
+  /**
+   * An edge of {@code sources.get(sourceIndex)}.
+   *
+   * @param isUnfiltered whether the graph has ignored {@code neighborConditions} as too costly, so
+   *     that edges which fail them count toward the limit
+   */
+  public record Match(int sourceIndex, Edge edge, boolean isUnfiltered) {}
 
   /**
    * Selects all edges of {@code vertices} with {@code direction} and {@code labels}, without
@@ -59,6 +64,11 @@ public record Expansion(
         neighborConditions,
         newLimit,
         properties);
+  }
+
+  public Expansion withoutNeighborConditions() {
+    return new Expansion(
+        sources, direction, labels, neighborLabels, edgeConditions, List.of(), limit, properties);
   }
 
   /**

@@ -7,6 +7,7 @@ import io.raftgraph.cypher.value.EdgeId;
 import io.raftgraph.cypher.value.VertexId;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -21,8 +22,11 @@ import org.jspecify.annotations.Nullable;
  * flat lists of those.
  */
 public interface Graph {
-  /** Precedes the reads of each statement. One that deletes must see every acknowledged edge. */
-  default void beginStatement(boolean isDeleting) {}
+  /**
+   * Precedes the reads of each statement. For one that writes, no read may be older than an earlier
+   * one, and each edge needs its version. One that deletes must see every acknowledged edge.
+   */
+  default void beginStatement(boolean isWriting, boolean isDeleting) {}
 
   /** Records that a {@code MERGE} has found the stored vertex {@code id}. */
   default void recordMatch(VertexId id) {}
@@ -79,6 +83,15 @@ public interface Graph {
   /** Applies {@code commands} in order and atomically, and waits until the indexes are built. */
   void changeIndexes(List<IndexCommand> commands, Budget budget);
 
+  /** Returns the shard of {@code id}, in which the versions of all changes rise. */
+  int getShard(VertexId id);
+
+  /** Returns {@code properties} as the store would hold them in an element with {@code label}. */
+  default Map<String, Object> convertProperties(
+      SchemaName.Kind labelKind, String label, Map<String, Object> properties) {
+    return properties;
+  }
+
   /** Returns whether any write request is atomic, whatever its deciding vertices. */
   boolean hasOneShard();
 
@@ -87,6 +100,8 @@ public interface Graph {
    * in a cluster of several shards. It is not interrupted. If nothing was applied, a version that
    * differs is {@link ErrorKind#WRITE_CONFLICT}, and an edge that prevents a deletion is {@link
    * ErrorKind#CONSTRAINT_VIOLATION}.
+   *
+   * @return for each put among {@code mutations}, the version of its element
    */
-  void write(List<Mutation> mutations, Budget budget);
+  long[] write(List<Mutation> mutations, Budget budget);
 }

@@ -32,5 +32,7 @@ public sealed interface Mutation {
   record DeleteEdge(EdgeId id, long expectedVersion) implements Mutation {}
 
   /** Deletes the vertex's edges too if {@code detach}, and otherwise requires that it has none. */
-  record DeleteVertex(VertexId id, boolean detach, long expectedVersion) implements Mutation {}
+  record DeleteVertex(
+      VertexId id, boolean detach, long expectedVersion, @Nullable UnchangedEdges unchangedEdges)
+      implements Mutation {}
 }

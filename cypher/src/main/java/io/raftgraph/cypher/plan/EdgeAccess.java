@@ -10,6 +10,10 @@ import java.util.Set;
  * The edges that one hop accepts. Predicates see the edge in each of {@code edgeSlots} and its
  * other end in {@code neighborSlot}, which is -1 if none needs it. {@code pushable} predicates go
  * to the graph if their values allow it. An edge in one of {@code otherEdgeSlots} is not accepted.
+ *
+ * @param exposesNeighbors false if the statement cannot tell which neighbors the edges lead to
+ * @param rereadsNeighbor false if only the predicates read the properties of the neighbor
+ * @param neighborProperties what the predicates on the neighbor read of it
  */
 public record EdgeAccess(
     Direction direction,
@@ -20,4 +24,7 @@ public record EdgeAccess(
     int neighborSlot,
     List<PropertyPredicate> pushable,
     List<Term> residual,
-    List<Integer> otherEdgeSlots) {}
+    List<Integer> otherEdgeSlots,
+    boolean exposesNeighbors,
+    boolean rereadsNeighbor,
+    PropertySelection neighborProperties) {}

@@ -8,6 +8,7 @@ import io.raftgraph.cypher.ast.PathPattern;
 import io.raftgraph.cypher.graph.Condition;
 import io.raftgraph.cypher.graph.DataMapping;
 import io.raftgraph.cypher.graph.IndexedProperty;
+import io.raftgraph.cypher.graph.PropertySelection;
 import io.raftgraph.cypher.semantic.BoundClause;
 import io.raftgraph.cypher.semantic.Term;
 import io.raftgraph.cypher.value.Direction;
@@ -318,6 +319,7 @@ final class MatchPlanner {
     List<PropertyPredicate> pushable = new ArrayList<>();
     Set<String> neighborLabels = Set.of();
     Step.EdgeLimit limit = null;
+    int neighborPredicateCount = 0;
     if (context.allowsPushdown()) {
       pushable.addAll(predicates.findPushable(link.slot(), true));
       Term.LabelTest test = predicates.findLabelTest(to.slot());
@@ -336,6 +338,7 @@ final class MatchPlanner {
           && (demand.edgeSlot() == null || demand.edgeSlot() == link.slot())
           && pushable.size() + onNeighbor.size() == predicates.getAll().size()) {
         pushable.addAll(onNeighbor);
+        neighborPredicateCount = onNeighbor.size();
         limit = demand.limit();
       }
       pushable.forEach(predicate -> predicates.remove(predicate.original()));
@@ -351,7 +354,12 @@ final class MatchPlanner {
             to.slot(),
             pushable,
             List.of(),
-            otherEdgeSlots);
+            otherEdgeSlots,
+            context.exposesNeighbor(link.slot(), to.slot()),
+            to.bound() || context.rereadsNeighbor(link.slot(), to.slot(), neighborPredicateCount),
+            context.allowsPartialVertices()
+                ? context.selectNamedProperties(to.slot())
+                : PropertySelection.ALL);
     return new Step.Expand(from, link.slot(), to, access, limit);
   }
 
@@ -404,7 +412,10 @@ final class MatchPlanner {
             -1,
             pushable,
             edgePredicates,
-            otherEdgeSlots);
+            otherEdgeSlots,
+            true,
+            true,
+            PropertySelection.ALL);
     Step.PathSearch search =
         new Step.PathSearch(access, requireNonNull(link.hops()), reversed, timeOrder);
     if (!segment.isShortest()) {

@@ -23,6 +23,14 @@ final class PipelineBuilder {
     /** Returns the properties that the statement reads as {@code slot.name}. */
     PropertySelection selectNamedProperties(int slot);
 
+    /** Returns whether an expression can tell which vertex the edge leads to. */
+    boolean exposesNeighbor(int edgeSlot, int neighborSlot);
+
+    /**
+     * Returns whether more than {@code predicateCount} terms may read the neighbor's properties.
+     */
+    boolean rereadsNeighbor(int edgeSlot, int neighborSlot, int predicateCount);
+
     /** Returns false if the statement will probably need its vertices whole. */
     boolean allowsPartialVertices();
 

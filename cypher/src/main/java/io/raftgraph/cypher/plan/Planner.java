@@ -13,9 +13,9 @@ import io.raftgraph.cypher.semantic.BoundQuery;
 import io.raftgraph.cypher.semantic.BoundStatement;
 import io.raftgraph.cypher.semantic.Term;
 import io.raftgraph.cypher.semantic.Update;
+import io.raftgraph.cypher.transaction.WriteTargets;
 import io.raftgraph.cypher.value.Direction;
 import io.raftgraph.cypher.value.StaticType;
-import io.raftgraph.cypher.value.ValueType;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -45,7 +45,7 @@ public final class Planner implements PipelineBuilder.StatementContext {
   private final Map<Integer, List<Step>> inlineSubqueries = new HashMap<>();
   private final Set<Notification> notifications = new TreeSet<>();
   private int stepCount;
-  private int edgeReadCount;
+  private boolean changesVertices;
   private boolean changesEdges;
 
   private Planner(BoundStatement statement, boolean pushdown, Set<IndexedProperty> indexes) {
@@ -67,7 +67,7 @@ public final class Planner implements PipelineBuilder.StatementContext {
         steps,
         planner.inlineSubqueries,
         planner.notifications,
-        planner.changesEdges && planner.edgeReadCount > 1);
+        new WriteTargets(planner.changesVertices, planner.changesEdges));
   }
 
   @Override
@@ -82,7 +82,7 @@ public final class Planner implements PipelineBuilder.StatementContext {
       List<BoundClause> clauses = Stream.concat(branch.stream(), suffix.stream()).toList();
       PipelineBuilder pipeline = new PipelineBuilder(this, boundSlots);
       for (int i = 0; i < clauses.size(); i++) {
-        planClause(clauses.get(i), i + 1 < clauses.size() ? clauses.get(i + 1) : null, pipeline);
+        planClause(clauses.get(i), clauses.subList(i + 1, clauses.size()), pipeline);
       }
       branches.add(pipeline.getSteps());
     }
@@ -97,7 +97,8 @@ public final class Planner implements PipelineBuilder.StatementContext {
   }
 
   private void planClause(
-      BoundClause clause, @Nullable BoundClause next, PipelineBuilder pipeline) {
+      BoundClause clause, List<BoundClause> laterClauses, PipelineBuilder pipeline) {
+    BoundClause next = laterClauses.isEmpty() ? null : laterClauses.getFirst();
     BitSet boundSlots = pipeline.getBoundSlots();
     switch (clause) {
       case BoundClause.Match match when match.optional() ->
@@ -115,9 +116,14 @@ public final class Planner implements PipelineBuilder.StatementContext {
         if (call.batchSize() != null) {
           pipeline.planSubqueries(call.batchSize(), false);
         }
+        boolean returnsRows = !call.query().columns().isEmpty();
         pipeline.add(
             call.query().writes()
-                ? new Step.CallWriting(steps, !call.query().columns().isEmpty(), call.batchSize())
+                ? new Step.CallWriting(
+                    steps,
+                    returnsRows,
+                    returnsRows && laterClauses.stream().anyMatch(Planner::isWriting),
+                    call.batchSize())
                 : new Step.Apply(steps, false));
         call.query().getColumnSlots().forEach(boundSlots::set);
       }
@@ -132,6 +138,7 @@ public final class Planner implements PipelineBuilder.StatementContext {
                 .flatMap(List::stream)
                 .toList(),
             pipeline);
+        changesEdges |= merge.creation().stream().anyMatch(Update.CreateEdge.class::isInstance);
         List<Step> match = planNestedMatch(merge.match(), null, pipeline);
         if (match.stream()
             .anyMatch(step -> step instanceof Step.Scan || step instanceof Step.LookUpProperty)) {
@@ -140,6 +147,12 @@ public final class Planner implements PipelineBuilder.StatementContext {
         pipeline.add(new Step.Merge(match, merge));
       }
     }
+  }
+
+  private static boolean isWriting(BoundClause clause) {
+    return clause instanceof BoundClause.Write
+        || clause instanceof BoundClause.Merge
+        || (clause instanceof BoundClause.Call call && call.query().writes());
   }
 
   private List<Step> planNestedMatch(
@@ -162,11 +175,7 @@ public final class Planner implements PipelineBuilder.StatementContext {
             case Update.Delete delete -> List.of(delete.target());
             case Update.AssignPath _ -> List.of();
           };
-      if (update instanceof Update.SetProperties || update instanceof Update.Delete) {
-        changesEdges |=
-            !(terms.getFirst() instanceof Term.Slot target
-                && getSlotType(target.index()).isAlways(StaticType.VERTEX));
-      }
+      addWriteTarget(update);
       for (Term term : terms) {
         pipeline.planSubqueries(term, false);
         Terms.collectPropertyReads(term, slots);
@@ -176,6 +185,29 @@ public final class Planner implements PipelineBuilder.StatementContext {
       }
     }
     pipeline.prefetch(slots);
+  }
+
+  private void addWriteTarget(Update update) {
+    switch (update) {
+      case Update.SetProperties set -> addWriteTarget(set.target());
+      case Update.Delete delete -> {
+        addWriteTarget(delete.target());
+        changesEdges |= delete.detach();
+      }
+      // A key that the statement gives may be that of an edge which it has read.
+      case Update.CreateEdge create ->
+          changesEdges |=
+              create.properties() instanceof Term.MapOf map
+                  ? map.entries().containsKey(DataMapping.KEY)
+                  : !(create.properties() instanceof Term.Constant);
+      case Update.CreateVertex _, Update.AssignPath _ -> {}
+    }
+  }
+
+  private void addWriteTarget(Term target) {
+    StaticType type = target instanceof Term.Slot slot ? getSlotType(slot.index()) : StaticType.ANY;
+    changesVertices |= !type.isAlways(StaticType.EDGE);
+    changesEdges |= !type.isAlways(StaticType.VERTEX);
   }
 
   private static void markAssigned(Update update, BitSet boundSlots) {
@@ -281,7 +313,6 @@ public final class Planner implements PipelineBuilder.StatementContext {
 
   @Override
   public void countStep(Step step) {
-    edgeReadCount += readsEdgeProperties(step) ? 1 : 0;
     stepCount +=
         step instanceof Step.ExpandPaths expand
             ? 1 + Math.min(expand.search().hops().max(), HopRange.MAX_HOPS) / HOPS_PER_STEP
@@ -294,13 +325,18 @@ public final class Planner implements PipelineBuilder.StatementContext {
     }
   }
 
-  private static boolean readsEdgeProperties(Step step) {
-    return switch (step) {
-      case Step.Expand expand -> !expand.access().properties().isEmpty();
-      case Step.ExpandPaths expand -> !expand.search().access().properties().isEmpty();
-      case Step.LookUpElementIds lookUp -> lookUp.type() == ValueType.EDGE;
-      default -> step instanceof Step.LookUpEdgeKey;
-    };
+  @Override
+  public boolean exposesNeighbor(int edgeSlot, int neighborSlot) {
+    return statement.valueSlots().contains(edgeSlot)
+        || statement.valueSlots().contains(neighborSlot)
+        || statement.propertyNamesBySlot().containsKey(neighborSlot);
+  }
+
+  @Override
+  public boolean rereadsNeighbor(int edgeSlot, int neighborSlot, int predicateCount) {
+    return statement.valueSlots().contains(edgeSlot)
+        || statement.valueSlots().contains(neighborSlot)
+        || statement.propertyReferenceCounts().getOrDefault(neighborSlot, 0) > predicateCount;
   }
 
   @Override

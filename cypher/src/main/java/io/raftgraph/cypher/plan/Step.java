@@ -105,7 +105,9 @@ public sealed interface Step {
 
   record Merge(List<Step> match, BoundClause.Merge merge) implements Step {}
 
-  record CallWriting(List<Step> steps, boolean returnsRows, @Nullable Term batchSize)
+  /** {@code feedsWrites} is whether it returns rows, and a later clause writes. */
+  record CallWriting(
+      List<Step> steps, boolean returnsRows, boolean feedsWrites, @Nullable Term batchSize)
       implements Step {}
 
   /** If {@code bound}, the step checks the vertex in {@code slot} and does not assign it. */

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A checked statement. A row has {@code slotTypes.size()} slots. Only the edges in {@code
  * valueSlots} need all their stored properties; the others need those in {@code
- * propertyNamesBySlot}.
+ * propertyNamesBySlot}. {@code propertyReferenceCounts} tells how often the text reads a property
+ * of each slot, other than its key.
  */
 public record BoundStatement(
     BoundQuery query,
@@ -19,6 +20,7 @@ public record BoundStatement(
     Map<Integer, String> slotNames,
     Set<Integer> valueSlots,
     Map<Integer, Set<String>> propertyNamesBySlot,
+    Map<Integer, Integer> propertyReferenceCounts,
     Set<String> parameterNames,
     Set<SchemaName> schemaNames,
     boolean explain,

@@ -179,6 +179,10 @@ final class MatchBinder {
         predicates.add(ExpressionBinder.createLabelTest(subject, vertex.labels()));
       }
       predicates.addAll(bindEqualities(subject, StaticType.VERTEX, vertex.properties()));
+      if (vertex.properties() instanceof Expression.MapLiteral map) {
+        int slot = chain.vertexSlots().get(i);
+        map.entries().keySet().forEach(name -> symbols.referenceSlotProperty(slot, name));
+      }
     }
     for (int i = 0; i < pattern.edges().size(); i++) {
       PathPattern.EdgePattern edge = pattern.edges().get(i);

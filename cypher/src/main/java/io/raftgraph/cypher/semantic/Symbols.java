@@ -31,6 +31,7 @@ final class Symbols {
   private final Map<Integer, Integer> valueReferenceCounts = new HashMap<>();
 
   private final Map<Integer, Set<String>> propertyNamesBySlot = new HashMap<>();
+  private final Map<Integer, Integer> propertyReferenceCounts = new HashMap<>();
   private int declarationCount;
   private final List<StaticType> slotTypes = new ArrayList<>();
   private final Set<String> parameterNames = new TreeSet<>();
@@ -76,10 +77,18 @@ final class Symbols {
 
   /** Records that the last reference to {@code slot} reads only the property {@code name}. */
   void narrowReference(int slot, String name) {
-    if (!name.equals(DataMapping.KEY) && !name.equals(DataMapping.TIMESTAMP)) {
-      propertyNamesBySlot.computeIfAbsent(slot, _ -> new TreeSet<>()).add(name);
-    }
+    referenceSlotProperty(slot, name);
     valueReferenceCounts.computeIfPresent(slot, (_, count) -> count == 1 ? null : count - 1);
+  }
+
+  void referenceSlotProperty(int slot, String name) {
+    Set<String> names = propertyNamesBySlot.computeIfAbsent(slot, _ -> new TreeSet<>());
+    if (!name.equals(DataMapping.KEY) && !name.equals(DataMapping.TIMESTAMP)) {
+      names.add(name);
+    }
+    if (!name.equals(DataMapping.KEY)) {
+      propertyReferenceCounts.merge(slot, 1, Integer::sum);
+    }
   }
 
   /** Records {@code labels}, if {@code subject} is known to be a vertex or an edge. */
@@ -130,6 +139,7 @@ final class Symbols {
         Map.copyOf(slotNames),
         Set.copyOf(valueReferenceCounts.keySet()),
         Map.copyOf(propertyNamesBySlot),
+        Map.copyOf(propertyReferenceCounts),
         Collections.unmodifiableSet(parameterNames),
         Collections.unmodifiableSet(schemaNames),
         source.explain(),

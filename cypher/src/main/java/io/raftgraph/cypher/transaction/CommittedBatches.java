@@ -3,12 +3,10 @@ package io.raftgraph.cypher.transaction;
 import io.raftgraph.cypher.budget.Budget;
 import io.raftgraph.cypher.error.CypherException;
 import io.raftgraph.cypher.error.ErrorKind;
-import io.raftgraph.cypher.graph.Graph;
 import io.raftgraph.cypher.value.Edge;
 import io.raftgraph.cypher.value.EdgeId;
 import io.raftgraph.cypher.value.VertexId;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -25,8 +23,7 @@ final class CommittedBatches {
   private static final int ENTRY_BYTES = 64;
   private static final int REFRESH_BATCH_SIZE = 256;
 
-  private final Graph graph;
-  private final Set<VertexId> deletedVertices = new HashSet<>();
+  private final Incarnations incarnations;
   private final Set<EdgeId> outdatedEdges = new LinkedHashSet<>();
 
   /** An entry is empty if the edge is deleted. */
@@ -35,48 +32,47 @@ final class CommittedBatches {
   private long batchCount;
   private long rowCount;
 
-  CommittedBatches(Graph graph) {
-    this.graph = graph;
+  CommittedBatches(Incarnations incarnations) {
+    this.incarnations = incarnations;
   }
 
   /** Records that the writes in {@code buffer} were applied, for {@code batchRowCount} rows. */
   void addBatch(WriteBuffer buffer, int batchRowCount, Budget budget) {
     batchCount++;
     rowCount += batchRowCount;
-    for (VertexId id : buffer.vertices.keySet()) {
-      if (buffer.isDeleted(id) && deletedVertices.add(id)) {
-        budget.retain(ENTRY_BYTES);
-      }
-    }
-    budget.countSteps(refreshedEdges.size());
-    refreshedEdges.replaceAll((id, edge) -> buffer.isDeleted(id) ? Optional.empty() : edge);
     for (EdgeId id : buffer.edges.keySet()) {
-      if (outdatedEdges.add(id) && refreshedEdges.remove(id) == null) {
-        budget.retain(4L * ENTRY_BYTES + id.key().length());
+      boolean isKnown = outdatedEdges.remove(id) || refreshedEdges.remove(id) != null;
+      budget.retain(isKnown ? 0 : 4L * ENTRY_BYTES + id.key().length());
+      if (buffer.isDeleted(id)) {
+        incarnations.endIncarnation(id);
+      } else {
+        outdatedEdges.add(id);
+      }
+    }
+    for (VertexId id : buffer.vertices.keySet()) {
+      if (buffer.isDeleted(id)) {
+        budget.retain(ENTRY_BYTES);
+        incarnations.endIncarnation(id);
       }
     }
   }
 
-  boolean hasDeleted(VertexId id) {
-    return deletedVertices.contains(id);
-  }
-
-  /** Returns {@code edge} as the batches have left it, or null if they have deleted it. */
-  @Nullable Edge findCurrent(Edge edge, Budget budget) {
+  /**
+   * Returns {@code edge}, whose incarnation is current, as the batches have left it, or null if
+   * another transaction has deleted it since.
+   */
+  @Nullable Edge findCurrent(Edge edge, StoredGraph graph) {
     if (batchCount == 0) {
       return edge;
     }
-    EdgeId id = edge.id();
-    if (outdatedEdges.contains(id)
-        || (!refreshedEdges.containsKey(id)
-            && (hasDeleted(id.source()) || hasDeleted(id.target())))) {
-      refreshEdges(id, budget);
+    if (outdatedEdges.contains(edge.id())) {
+      refreshEdges(edge.id(), graph);
     }
-    return refreshedEdges.getOrDefault(id, Optional.of(edge)).orElse(null);
+    return refreshedEdges.getOrDefault(edge.id(), Optional.of(edge)).orElse(null);
   }
 
   /** Rows use their edges mostly in the order in which they wrote them. */
-  private void refreshEdges(EdgeId needed, Budget budget) {
+  private void refreshEdges(EdgeId needed, StoredGraph graph) {
     List<EdgeId> ids =
         Stream.concat(Stream.of(needed), outdatedEdges.stream().limit(REFRESH_BATCH_SIZE))
             .distinct()
@@ -85,8 +81,8 @@ final class CommittedBatches {
       outdatedEdges.remove(id);
       refreshedEdges.put(id, Optional.empty());
     }
-    for (Edge edge : graph.getEdges(ids, budget)) {
-      budget.retain(budget.estimateBytes(edge));
+    for (Edge edge : graph.getEdges(ids)) {
+      graph.budget().retain(graph.budget().estimateBytes(edge));
       refreshedEdges.put(edge.id(), Optional.of(edge));
     }
   }

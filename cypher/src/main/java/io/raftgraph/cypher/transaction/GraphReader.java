@@ -9,6 +9,7 @@ import io.raftgraph.cypher.graph.Condition;
 import io.raftgraph.cypher.graph.DataMapping;
 import io.raftgraph.cypher.graph.Expansion;
 import io.raftgraph.cypher.graph.Graph;
+import io.raftgraph.cypher.graph.Mutation;
 import io.raftgraph.cypher.graph.NamedIndex;
 import io.raftgraph.cypher.graph.Page;
 import io.raftgraph.cypher.graph.PropertySelection;
@@ -30,6 +31,8 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +52,11 @@ public final class GraphReader {
     /** Announces stored edges, whose source indexes are relative to {@code firstSourceIndex}. */
     default void beginPage(List<Expansion.Match> matches, int firstSourceIndex) {}
 
+    /** Returns false if the statement cannot tell which neighbors the edges lead to. */
+    default boolean exposesNeighbors() {
+      return true;
+    }
+
     /** Runs before a further page is read. */
     default void endPage() {}
   }
@@ -58,29 +66,38 @@ public final class GraphReader {
   private final VertexCache cache;
   private final CommittedBatches batches;
   private final Budget budget;
-  private final EdgeVersions edgeVersions;
+  private final StoredGraph stored;
+  private final Incarnations incarnations;
+  private final ReadValidator validator;
+  private final WriteTargets targets;
   private boolean sawHiddenProperty;
 
   /** {@code MERGE} looks for its edges, and then again when it chooses their keys. */
   private Set<EdgeId> lastMissingEdges = Set.of();
 
   GraphReader(
-      Graph graph, WriteBuffer buffer, VertexCache cache, CommittedBatches batches, Budget budget) {
-    this.batches = batches;
-    this.graph = graph;
+      StoredGraph stored,
+      WriteBuffer buffer,
+      CommittedBatches batches,
+      boolean isWriting,
+      WriteTargets targets) {
+    this.stored = stored;
     this.buffer = buffer;
-    this.cache = cache;
-    this.budget = budget;
-    edgeVersions = new EdgeVersions(budget);
+    this.batches = batches;
+    this.targets = targets;
+    graph = stored.graph();
+    incarnations = stored.incarnations();
+    budget = stored.budget();
+    cache = new VertexCache(stored, budget, isWriting);
+    validator = new ReadValidator(stored, targets, budget);
   }
 
-  /** Makes the write of an edge expect the version of this statement's first read of it. */
-  public void recordEdgeVersions() {
-    edgeVersions.enableRecording();
+  StoredGraph getStoredGraph() {
+    return stored;
   }
 
-  long getExpectedVersion(Edge edge) {
-    return edgeVersions.getExpectedVersion(edge);
+  ReadValidator getValidator() {
+    return validator;
   }
 
   /**
@@ -107,7 +124,7 @@ public final class GraphReader {
 
   /** See {@link Graph#beginStatement}. */
   public void beginStatement(boolean isDeleting) {
-    graph.beginStatement(isDeleting);
+    graph.beginStatement(isWritingStatement(), isDeleting);
   }
 
   /** Records that a {@code MERGE} has found {@code element}, after its {@code ON MATCH}. */
@@ -121,6 +138,7 @@ public final class GraphReader {
 
   /** See {@link Graph#finishStatement}. */
   public void finishStatement() {
+    checkInHalves();
     graph.finishStatement(hasWrites(), budget);
   }
 
@@ -155,9 +173,11 @@ public final class GraphReader {
   /** Reads {@code ids} in one batch, for later calls that need their properties. */
   public void prefetchVertices(Collection<VertexId> ids, PropertySelection properties) {
     cache.load(
-        buffer.vertices.isEmpty()
+        buffer.vertices.isEmpty() && incarnations.isEmpty()
             ? ids
-            : ids.stream().filter(id -> !buffer.vertices.containsKey(id)).toList(),
+            : ids.stream()
+                .filter(id -> !buffer.vertices.containsKey(id) && !incarnations.hasEnded(id))
+                .toList(),
         properties);
   }
 
@@ -165,8 +185,18 @@ public final class GraphReader {
     return findVertex(id) != null;
   }
 
+  /** Returns whether this transaction, or one of its committed batches, has deleted it. */
   public boolean isDeleted(VertexId id) {
-    return buffer.isDeleted(id);
+    return buffer.isDeleted(id) || incarnations.hasEnded(id);
+  }
+
+  /** Returns the value for the vertex that now has the label and key of {@code id}. */
+  public VertexId toCurrent(VertexId id) {
+    return incarnations.toCurrent(id);
+  }
+
+  public EdgeId toCurrent(EdgeId id) {
+    return incarnations.toCurrent(id);
   }
 
   /** Returns false if this transaction, or one of its committed batches, has deleted it. */
@@ -177,7 +207,7 @@ public final class GraphReader {
   @Nullable Vertex findVertex(VertexId id) {
     WriteBuffer.VertexChange change = buffer.vertices.isEmpty() ? null : buffer.vertices.get(id);
     if (change == null) {
-      return cache.findVertex(id);
+      return incarnations.hasEnded(id) ? null : cache.findVertex(id);
     }
     return change.properties == null
         ? null
@@ -196,10 +226,11 @@ public final class GraphReader {
       }
     }
     if (!unwritten.isEmpty()) {
-      budget.checkDeadline();
-      for (Edge edge : graph.getEdges(unwritten, budget)) {
-        edgeVersions.recordRead(edge);
-        found.put(edge.id(), edge);
+      prepareEdgeReads(unwritten.stream().map(EdgeId::source));
+      stored.getEdges(unwritten).forEach(edge -> found.put(edge.id(), edge));
+      for (EdgeId id : targets.hasEdges() ? unwritten : List.<EdgeId>of()) {
+        Edge edge = found.get(id);
+        validator.getEdgeReads().addLookUp(id, edge == null ? 0 : edge.version());
       }
       if (found.size() < ids.size()) {
         lastMissingEdges = new HashSet<>(ids);
@@ -215,6 +246,8 @@ public final class GraphReader {
    */
   private boolean isHidden(EdgeId id) {
     return buffer.isDeleted(id)
+        || incarnations.hasEnded(id.source())
+        || incarnations.hasEnded(id.target())
         || (isWritingStatement() && (buffer.isNew(id.source()) || buffer.isNew(id.target())));
   }
 
@@ -231,9 +264,13 @@ public final class GraphReader {
       };
     }
     VertexId id = (VertexId) element;
-    requireNotDeleted(id);
     if (name.equals(DataMapping.KEY)) {
+      requireNotDeletedInBuffer(id);
       return DataMapping.toKeyValue(id.key());
+    }
+    requireNotDeleted(id);
+    if (targets.hasVertices()) {
+      validator.getVertexReads().useProperty(name);
     }
     Vertex vertex =
         buffer.vertices.containsKey(id) ? findVertex(id) : cache.findVertexWith(id, name);
@@ -260,6 +297,8 @@ public final class GraphReader {
 
   /** A vertex that another transaction has deleted since it was matched has no properties. */
   private Map<String, Object> getStoredProperties(VertexId id) {
+    requireNotDeleted(id);
+    validator.getVertexReads().useAllProperties();
     Vertex vertex = findVertex(id);
     return vertex == null ? Map.of() : vertex.properties();
   }
@@ -288,28 +327,45 @@ public final class GraphReader {
   }
 
   @Nullable Edge findCurrent(Edge edge) {
-    if (buffer.isDeleted(edge.id())) {
+    if (buffer.isDeleted(edge.id()) || incarnations.hasEnded(edge)) {
       return null;
     }
     Edge written = buffer.findEdge(edge.id());
-    return written != null ? written : batches.findCurrent(edge, budget);
+    return written != null ? written : batches.findCurrent(edge, stored);
   }
 
-  boolean isDeletedByBatch(VertexId id) {
-    return batches.hasDeleted(id) && !buffer.isDeleted(id) && !containsVertex(id);
+  /** See {@link ReadValidator#beginBatches}. */
+  public void beginBatches(boolean feedsWrites) {
+    validator.beginBatches(cache, feedsWrites);
   }
 
-  void clearCache() {
+  void checkInHalves() {
+    validator.checkInHalves(buffer.vertices.keySet());
+  }
+
+  /** Follows the commit of the buffer's {@code mutations}. */
+  void finishBatch(List<Mutation> mutations, long[] versions) {
+    validator.finishBatch(cache, buffer, mutations, versions);
     cache.clear();
-    edgeVersions.clear();
     lastMissingEdges = Set.of();
   }
 
-  public void requireNotDeleted(VertexId id) {
-    if (buffer.isDeleted(id)) {
-      throw new CypherException(
-          ErrorKind.ENTITY_NOT_FOUND, "The node was deleted in this transaction");
+  void requireNotDeleted(VertexId id) {
+    if (isDeleted(id)) {
+      throw createDeletedError();
     }
+  }
+
+  /** A statement may still report the label and key of a vertex that its batch has deleted. */
+  public void requireNotDeletedInBuffer(VertexId id) {
+    if (buffer.isDeleted(id)) {
+      throw createDeletedError();
+    }
+  }
+
+  private static CypherException createDeletedError() {
+    return new CypherException(
+        ErrorKind.ENTITY_NOT_FOUND, "The node was deleted in this transaction");
   }
 
   /**
@@ -318,12 +374,16 @@ public final class GraphReader {
    */
   public void scanVertices(
       @Nullable String label, List<Condition> conditions, Predicate<List<VertexId>> visitor) {
-    Supplier<Page<Vertex>> nextPage = () -> graph.scanVertices(label, conditions, budget);
+    Supplier<Page<Vertex>> nextPage = () -> stored.scanVertices(label, conditions);
+    LongHashSet returned = new LongHashSet();
     while (nextPage != null) {
       budget.checkDeadline();
       Page<Vertex> page = nextPage.get();
       List<VertexId> ids = new ArrayList<>();
       for (Vertex vertex : page.elements()) {
+        if (targets.hasVertices()) {
+          validator.getVertexReads().addScanned(returned, vertex.id());
+        }
         if (!buffer.vertices.containsKey(vertex.id())) {
           cache.add(vertex.id(), vertex);
           ids.add(vertex.id());
@@ -331,6 +391,9 @@ public final class GraphReader {
       }
       budget.retain(page.estimatedBytes());
       nextPage = page.next();
+      if (nextPage == null && targets.hasVertices()) {
+        validator.getVertexReads().addScan(label, conditions, returned);
+      }
       boolean needsMore = visitor.test(ids);
       budget.release(page.estimatedBytes());
       if (!needsMore) {
@@ -350,68 +413,52 @@ public final class GraphReader {
    * neighbor conditions, and a written edge is visited whatever its timestamp and properties.
    */
   public void expand(Expansion expansion, EdgeVisitor visitor) {
-    List<Expansion.Source> sources = expansion.sources();
-    int firstIndex = 0;
-    int overlaidCount = 0;
-    Supplier<Page<Expansion.Match>> nextPage = () -> graph.expand(expansion, budget);
-    while (firstIndex < sources.size()) {
-      budget.checkDeadline();
-      Page<Expansion.Match> page = nextPage.get();
-      budget.retain(page.estimatedBytes());
-      visitor.beginPage(page.elements(), firstIndex);
-      int currentIndex = firstIndex;
-      for (Expansion.Match match : page.elements()) {
-        currentIndex = firstIndex + match.sourceIndex();
-        overlaidCount = visitWrittenEdges(expansion, overlaidCount, currentIndex + 1, visitor);
-        EdgeId id = match.edge().id();
-        if (buffer.isEmpty() || !(buffer.edges.containsKey(id) || isHidden(id))) {
-          edgeVersions.recordRead(match.edge());
-          visitor.visitEdge(currentIndex, match.edge());
-        }
-      }
-      nextPage = page.next();
-      if (nextPage == null) {
-        budget.release(page.estimatedBytes());
-        break;
-      }
-      visitor.endPage();
-      budget.release(page.estimatedBytes());
-      if (!page.elements().isEmpty() && !visitor.needsEdges(currentIndex)) {
-        firstIndex = currentIndex + 1;
-        while (firstIndex < sources.size() && !visitor.needsEdges(firstIndex)) {
-          firstIndex++;
-        }
-        Expansion rest =
-            expansion.withSources(sources.subList(firstIndex, sources.size()), expansion.limit());
-        nextPage = () -> graph.expand(rest, budget);
-      }
-    }
-    visitWrittenEdges(expansion, overlaidCount, sources.size(), visitor);
+    prepareEdgeReads(expansion.sources().stream().map(Expansion.Source::vertex));
+    ExpansionRecorder recorder =
+        targets.hasVertices() || targets.hasEdges()
+            ? new ExpansionRecorder(
+                expansion, validator.getEdgeReads(), targets, visitor.exposesNeighbors())
+            : null;
+    new ExpansionReader(expansion, visitor, stored, buffer, this::isHidden, recorder).visitEdges();
   }
 
-  private int visitWrittenEdges(
-      Expansion expansion, int fromIndex, int toIndex, EdgeVisitor visitor) {
-    for (int i = fromIndex; i < toIndex && !buffer.edges.isEmpty(); i++) {
-      Expansion.Source source = expansion.sources().get(i);
-      for (EdgeId id : buffer.getWrittenEdges(source.vertex())) {
-        budget.countSteps(1);
-        Edge edge = expansion.connects(source, id) ? buffer.findEdge(id) : null;
-        if (edge != null) {
-          visitor.visitEdge(i, edge);
-        }
-      }
-    }
-    return toIndex;
+  /** Like {@link #expand}, for edges on which no value of the statement depends. */
+  void expandUnrecorded(Expansion expansion, EdgeVisitor visitor) {
+    new ExpansionReader(expansion, visitor, stored, buffer, this::isHidden, null).visitEdges();
   }
 
   /** Counts each vertex's edges. {@code direction} is not {@code BOTH}. */
   public long[] countEdges(List<VertexId> vertices, Direction direction, Set<String> labels) {
     budget.checkDeadline();
-    if (buffer.isEmpty()) {
-      return graph.countEdges(vertices, direction, labels, budget);
+    // A degree does not tell which edges it has counted.
+    if (buffer.isEmpty() && !targets.hasEdges()) {
+      prepareEdgeReads(vertices.stream());
+      return graph.countEdges(
+          vertices.stream().map(StoredGraph::toStored).toList(), direction, labels, budget);
     }
     long[] counts = new long[vertices.size()];
-    expand(Expansion.of(vertices, direction, labels), (index, _) -> counts[index]++);
+    expand(
+        Expansion.of(vertices, direction, labels),
+        new EdgeVisitor() {
+          @Override
+          public void visitEdge(int sourceIndex, Edge edge) {
+            counts[sourceIndex]++;
+          }
+
+          @Override
+          public boolean exposesNeighbors() {
+            return false;
+          }
+        });
     return counts;
+  }
+
+  /** Reads {@code owners} before their edges, so that a write of one expects the older version. */
+  private void prepareEdgeReads(Stream<VertexId> owners) {
+    if (targets.hasVertices()) {
+      List<VertexId> ids = owners.toList();
+      prefetchVertices(ids, PropertySelection.ALL);
+      ids.forEach(validator.getVertexReads()::addExpanded);
+    }
   }
 }

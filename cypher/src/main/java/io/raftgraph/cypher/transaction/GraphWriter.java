@@ -9,8 +9,9 @@ import io.raftgraph.cypher.error.CypherException;
 import io.raftgraph.cypher.error.ErrorKind;
 import io.raftgraph.cypher.graph.DataMapping;
 import io.raftgraph.cypher.graph.Expansion;
+import io.raftgraph.cypher.graph.SchemaName;
+import io.raftgraph.cypher.graph.UnchangedEdges;
 import io.raftgraph.cypher.graph.Vertex;
-import io.raftgraph.cypher.value.Direction;
 import io.raftgraph.cypher.value.Edge;
 import io.raftgraph.cypher.value.EdgeId;
 import io.raftgraph.cypher.value.ValueType;
@@ -25,8 +26,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies one statement's writes to the transaction's buffer, in Cypher's data mapping. */
 public final class GraphWriter {
+  private static final long SHARD_VERSION_BYTES = 64;
+
   private final GraphReader reader;
   private final WriteBuffer buffer;
+  private final StoredGraph graph;
+  private final ReadValidator validator;
   private final RandomGenerator random;
   private final long defaultTimestampMs;
   private final Budget budget;
@@ -44,6 +49,8 @@ public final class GraphWriter {
       long defaultTimestampMs,
       Budget budget) {
     this.reader = reader;
+    this.graph = reader.getStoredGraph();
+    this.validator = reader.getValidator();
     this.buffer = buffer;
     this.random = random;
     this.defaultTimestampMs = defaultTimestampMs;
@@ -56,27 +63,30 @@ public final class GraphWriter {
   }
 
   /**
-   * {@code merging} is true if the caller is a {@code MERGE} that found no match. Without a key in
-   * {@code properties}, the vertex takes {@code freeKey}, or else a random one.
+   * {@code merging} is true for a {@code MERGE} that found no match, if nothing depends on that.
+   * Without a key in {@code properties}, the vertex takes {@code freeKey}, or else a random one.
    */
   public VertexId createVertex(
       String label, Map<String, Object> properties, boolean merging, @Nullable String freeKey) {
     String key = getGivenKey(properties);
     VertexId id =
-        new VertexId(label, key != null ? key : requireNonNullElseGet(freeKey, this::generateKey));
-    if (key != null && reader.containsVertex(id)) {
-      throw createDuplicateError("node", label, key);
+        reader.toCurrent(
+            new VertexId(
+                label, key != null ? key : requireNonNullElseGet(freeKey, this::generateKey)));
+    Vertex existing = key == null ? null : reader.findVertex(id);
+    checkVertex(id, existing);
+    if (existing != null) {
+      throw createDuplicateError("node", label, id.key());
     }
-    if (buffer.isDeleted(id) && requireNonNull(buffer.vertices.get(id)).storedVersion != 0) {
-      throw CypherException.createUnsupported(
-          "Deleting a node and creating it again in one transaction", null);
+    if (buffer.isDeleted(id)) {
+      if (requireNonNull(buffer.vertices.get(id)).storedVersion != 0) {
+        throw CypherException.createUnsupported(
+            "Deleting a node and creating it again in one transaction", null);
+      }
+      graph.incarnations().endIncarnation(id);
+      id = reader.toCurrent(id);
     }
-    Map<String, Object> stored =
-        mergeProperties(Map.of(), properties, false, Set.of(DataMapping.KEY));
-    WriteBuffer.VertexChange change =
-        buffer.putVertex(id, 0, stored, estimateBytes(id.key(), stored));
-    change.merged = merging;
-    change.detached = false;
+    putVertex(id, 0, Map.of(), properties, false).merged = merging && isKeyOnly(properties);
     verticesCreated++;
     propertiesSet += key == null ? 0 : 1;
     labelsAdded += DataMapping.getLabels(id).size();
@@ -102,8 +112,14 @@ public final class GraphWriter {
             label,
             target,
             key != null ? key : requireNonNullElseGet(freeKey, this::generateKey));
-    if (key != null && !key.equals(freeKey) && !reader.findEdges(List.of(id)).isEmpty()) {
-      throw createDuplicateError("relationship between these nodes", label, key);
+    Edge existing =
+        key == null || key.equals(freeKey) ? null : reader.findEdges(List.of(id)).get(id);
+    checkEdge(id, existing);
+    if (existing != null) {
+      throw createDuplicateError("relationship between these nodes", label, id.key());
+    }
+    if (buffer.edges.containsKey(id)) {
+      graph.incarnations().endIncarnation(id);
     }
     edgesCreated++;
     propertiesSet += key == null ? 0 : 1;
@@ -128,40 +144,30 @@ public final class GraphWriter {
     }
     if (element instanceof Edge edge) {
       Edge current = reader.getCurrent(edge);
+      checkEdge(edge.id(), current);
       Object timestamp = properties.get(DataMapping.TIMESTAMP);
       WriteBuffer.EdgeChange change =
-          putEdge(
-              edge.id(),
-              reader.getExpectedVersion(current),
-              current.properties(),
-              properties,
-              replace);
+          putEdge(edge.id(), current.version(), current.properties(), properties, replace);
       change.timestampMs = timestamp == null ? current.timestampMs() : toTimestamp(timestamp);
       change.timestampFixed |= timestamp != null;
     } else {
       Vertex current = requireVertex((VertexId) element);
-      Map<String, Object> stored =
-          mergeProperties(current.properties(), properties, replace, Set.of(DataMapping.KEY));
-      buffer.putVertex(
-          current.id(), current.version(), stored, estimateBytes(current.id().key(), stored));
+      var _ = putVertex(current.id(), current.version(), current.properties(), properties, replace);
     }
   }
 
   public void deleteEdge(Edge edge) {
     Edge current = reader.findCurrent(edge);
     if (current != null) {
-      buffer.putEdge(
-          edge.id(),
-          reader.getExpectedVersion(current),
-          null,
-          estimateBytes(edge.id().key(), Map.of()));
+      checkEdge(edge.id(), current);
+      buffer.putEdge(edge.id(), current.version(), null, estimateBytes(edge.id().key(), Map.of()));
       edgesDeleted++;
     }
   }
 
   /** Without {@code detach}, the commit fails unless the vertex's edges are deleted by then. */
   public void deleteVertex(VertexId id, boolean detach) {
-    if (reader.isDeletedByBatch(id)) {
+    if (graph.incarnations().hasEnded(id)) {
       return;
     }
     long storedVersion = 0;
@@ -172,7 +178,16 @@ public final class GraphWriter {
     WriteBuffer.VertexChange change =
         buffer.putVertex(id, storedVersion, null, estimateBytes(id.key(), Map.of()));
     if (detach && !change.detached) {
-      reader.expand(Expansion.of(List.of(id), Direction.BOTH, Set.of()), (_, _) -> edgesDeleted++);
+      UnchangedEdges condition = detachEdges(id);
+      change.unchangedEdges = condition;
+      buffer.putVertex(
+          id,
+          storedVersion,
+          null,
+          change.estimatedBytes
+              + (condition == null
+                  ? 0
+                  : SHARD_VERSION_BYTES * condition.maxVersionsByShard().size()));
       change.detached = true;
       // A vertex of the same identity that is created later must not have these edges.
       for (EdgeId edge : buffer.getWrittenEdges(id)) {
@@ -181,13 +196,67 @@ public final class GraphWriter {
     }
   }
 
+  /** Counts the edges of {@code id} as deleted, and returns the condition on them, if any. */
+  private @Nullable UnchangedEdges detachEdges(VertexId id) {
+    Detachment detachment = new Detachment(id, graph, validator);
+    reader.expandUnrecorded(
+        detachment.createExpansion(),
+        new GraphReader.EdgeVisitor() {
+          @Override
+          public void beginPage(List<Expansion.Match> matches, int firstSourceIndex) {
+            matches.forEach(match -> detachment.addEdge(match.edge()));
+          }
+
+          @Override
+          public void visitEdge(int sourceIndex, Edge edge) {
+            edgesDeleted++;
+          }
+        });
+    return detachment.finishCondition();
+  }
+
+  /** Only the first write of an element is checked, because later reads see the buffer. */
+  private void checkVertex(VertexId id, @Nullable Vertex stored) {
+    if (!buffer.vertices.containsKey(id)) {
+      validator.checkVertex(id, stored);
+    }
+  }
+
+  private void checkEdge(EdgeId id, @Nullable Edge stored) {
+    if (!buffer.edges.containsKey(id)) {
+      validator.checkEdge(id, stored);
+    }
+  }
+
+  private static boolean isKeyOnly(Map<String, Object> properties) {
+    return properties.keySet().stream().allMatch(DataMapping.KEY::equals);
+  }
+
   private Vertex requireVertex(VertexId id) {
+    reader.requireNotDeleted(id);
     Vertex vertex = reader.findVertex(id);
     if (vertex == null) {
       throw new CypherException(
           ErrorKind.WRITE_CONFLICT, "Another transaction has deleted a node that this one writes");
     }
+    checkVertex(id, vertex);
     return vertex;
+  }
+
+  private WriteBuffer.VertexChange putVertex(
+      VertexId id,
+      long version,
+      Map<String, Object> current,
+      Map<String, Object> properties,
+      boolean replace) {
+    Map<String, Object> stored =
+        graph
+            .graph()
+            .convertProperties(
+                SchemaName.Kind.VERTEX_LABEL,
+                id.label(),
+                mergeProperties(current, properties, replace, Set.of(DataMapping.KEY)));
+    return buffer.putVertex(id, version, stored, estimateBytes(id.key(), stored));
   }
 
   private WriteBuffer.EdgeChange putEdge(
@@ -197,8 +266,13 @@ public final class GraphWriter {
       Map<String, Object> properties,
       boolean replace) {
     Map<String, Object> stored =
-        mergeProperties(
-            current, properties, replace, Set.of(DataMapping.KEY, DataMapping.TIMESTAMP));
+        graph
+            .graph()
+            .convertProperties(
+                SchemaName.Kind.EDGE_LABEL,
+                id.label(),
+                mergeProperties(
+                    current, properties, replace, Set.of(DataMapping.KEY, DataMapping.TIMESTAMP)));
     return buffer.putEdge(id, version, stored, estimateBytes(id.key(), stored));
   }
 

@@ -25,8 +25,9 @@ public final class Transaction {
   private final RandomGenerator random;
   private final boolean allowPartial;
   private final Instant startTime;
-  private final WriteBuffer buffer = new WriteBuffer();
-  private final CommittedBatches batches;
+  private final Incarnations incarnations = new Incarnations();
+  private final WriteBuffer buffer = new WriteBuffer(incarnations);
+  private final CommittedBatches batches = new CommittedBatches(incarnations);
   private final List<IndexCommand> indexCommands = new ArrayList<>();
   private boolean open = true;
 
@@ -40,7 +41,6 @@ public final class Transaction {
     this.clock = clock;
     this.random = random;
     this.allowPartial = allowPartial;
-    batches = new CommittedBatches(graph);
     startTime = clock.instant();
   }
 
@@ -89,13 +89,17 @@ public final class Transaction {
 
   /** Runs one statement. Unless {@code statement} returns normally, the transaction is closed. */
   public <T> T runStatement(
-      boolean writes, Budget budget, BiFunction<GraphReader, GraphWriter, T> statement) {
+      boolean writes,
+      WriteTargets targets,
+      Budget budget,
+      BiFunction<GraphReader, GraphWriter, T> statement) {
     close();
     if (writes) {
       checkClock();
     }
     GraphReader reader =
-        new GraphReader(graph, buffer, new VertexCache(graph, budget, writes), batches, budget);
+        new GraphReader(
+            new StoredGraph(graph, incarnations, budget), buffer, batches, writes, targets);
     try {
       T result =
           statement.apply(
@@ -112,10 +116,12 @@ public final class Transaction {
    * reader}. They need not be atomic.
    */
   public void commitBatch(GraphReader reader, int rowCount, Budget budget) {
-    sendWrites(true, budget);
+    reader.checkInHalves();
+    List<Mutation> mutations = createMutations(budget);
+    long[] versions = sendWrites(mutations, true, budget);
     batches.addBatch(buffer, rowCount, budget);
+    reader.finishBatch(mutations, versions);
     buffer.clear();
-    reader.clearCache();
   }
 
   /**
@@ -132,16 +138,20 @@ public final class Transaction {
       graph.changeIndexes(indexCommands, budget);
     }
     try {
-      sendWrites(allowPartial, budget);
+      var _ = sendWrites(createMutations(budget), allowPartial, budget);
     } catch (CypherException e) {
       throw batches.describeFailure(e);
     }
   }
 
-  private void sendWrites(boolean mayBePartial, Budget budget) {
-    List<Mutation> mutations = buffer.isEmpty() ? List.of() : buffer.toMutations();
+  private List<Mutation> createMutations(Budget budget) {
+    OrphanDeletion.deleteSharedEdges(buffer, new StoredGraph(graph, incarnations, budget));
+    return buffer.toMutations();
+  }
+
+  private long[] sendWrites(List<Mutation> mutations, boolean mayBePartial, Budget budget) {
     if (mutations.isEmpty()) {
-      return;
+      return new long[0];
     }
     long decidingVertexCount =
         mutations.stream().map(Mutation::getDecidingVertex).distinct().count();
@@ -153,7 +163,7 @@ public final class Transaction {
               + " nodes or their outgoing relationships, and only changes of one are atomic. None of them was written. Split it, set the transaction metadata allow_partial: true, or use CALL {} IN TRANSACTIONS");
     }
     budget.checkDeadline();
-    graph.write(mutations, budget);
+    return graph.write(mutations, budget);
   }
 
   private void close() {

@@ -3,7 +3,6 @@ package io.raftgraph.cypher.transaction;
 import static java.util.Objects.requireNonNull;
 
 import io.raftgraph.cypher.budget.Budget;
-import io.raftgraph.cypher.graph.Graph;
 import io.raftgraph.cypher.graph.PropertySelection;
 import io.raftgraph.cypher.graph.Vertex;
 import io.raftgraph.cypher.value.VertexId;
@@ -12,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,13 +27,13 @@ final class VertexCache {
    */
   private record Entry(@Nullable Vertex vertex, PropertySelection selection, long bytes) {}
 
-  private final Graph graph;
+  private final StoredGraph graph;
   private final Budget budget;
   private final long capacityBytes;
   private final LinkedHashMap<VertexId, Entry> entries = new LinkedHashMap<>(16, 0.75f, true);
   private long sizeBytes;
 
-  VertexCache(Graph graph, Budget budget, boolean keepsAll) {
+  VertexCache(StoredGraph graph, Budget budget, boolean keepsAll) {
     this.graph = graph;
     this.budget = budget;
     capacityBytes = keepsAll ? Long.MAX_VALUE : budget.getLimits().maxMemoryBytes() / 4;
@@ -72,8 +72,7 @@ final class VertexCache {
     if (missing.isEmpty()) {
       return;
     }
-    budget.checkDeadline();
-    for (Vertex vertex : graph.getVertices(List.copyOf(missing), selection, budget)) {
+    for (Vertex vertex : graph.getVertices(missing, selection)) {
       missing.remove(vertex.id());
       add(vertex.id(), vertex, selection);
     }
@@ -84,6 +83,11 @@ final class VertexCache {
 
   void add(VertexId id, @Nullable Vertex vertex) {
     add(id, vertex, PropertySelection.ALL);
+  }
+
+  /** Passes each vertex with its stored state, which is null if it does not exist. */
+  void visitEntries(BiConsumer<VertexId, @Nullable Vertex> visitor) {
+    entries.forEach((id, entry) -> visitor.accept(id, entry.vertex()));
   }
 
   void clear() {

@@ -1,8 +1,11 @@
 package io.raftgraph.cypher.transaction;
 
+import static io.raftgraph.cypher.transaction.StoredGraph.toStored;
+
 import io.raftgraph.cypher.error.CypherException;
 import io.raftgraph.cypher.error.ErrorKind;
 import io.raftgraph.cypher.graph.Mutation;
+import io.raftgraph.cypher.graph.UnchangedEdges;
 import io.raftgraph.cypher.value.Edge;
 import io.raftgraph.cypher.value.EdgeId;
 import io.raftgraph.cypher.value.VertexId;
@@ -39,7 +42,12 @@ final class WriteBuffer {
   static final class VertexChange extends Change {
     boolean detached;
 
-    /** {@code MERGE} created the vertex, so it may exist by the time of the commit. */
+    @Nullable UnchangedEdges unchangedEdges;
+
+    /**
+     * {@code MERGE} created the vertex by its key alone, and nothing depends on that. So it may
+     * exist by the time of the commit.
+     */
     boolean merged;
   }
 
@@ -55,7 +63,12 @@ final class WriteBuffer {
   final Map<VertexId, VertexChange> vertices = new LinkedHashMap<>();
   final Map<EdgeId, EdgeChange> edges = new LinkedHashMap<>();
   private final Map<VertexId, Set<EdgeId>> edgesByEndpoint = new HashMap<>();
+  private final Incarnations incarnations;
   private long estimatedBytes;
+
+  WriteBuffer(Incarnations incarnations) {
+    this.incarnations = incarnations;
+  }
 
   boolean isEmpty() {
     return vertices.isEmpty() && edges.isEmpty();
@@ -83,6 +96,7 @@ final class WriteBuffer {
               return first;
             });
     setProperties(change, properties, bytes);
+    change.merged &= properties != null && properties.isEmpty();
     return change;
   }
 
@@ -137,7 +151,7 @@ final class WriteBuffer {
     return change != null && change.storedVersion == 0;
   }
 
-  private boolean isDetached(VertexId id) {
+  boolean isDetached(VertexId id) {
     VertexChange change = vertices.get(id);
     return change != null && change.detached;
   }
@@ -147,7 +161,12 @@ final class WriteBuffer {
     EdgeChange change = edges.isEmpty() ? null : edges.get(id);
     return change == null || change.properties == null || isDeleted(id)
         ? null
-        : new Edge(id, change.timestampMs, change.properties, change.storedVersion);
+        : new Edge(
+            id,
+            change.timestampMs,
+            change.properties,
+            change.storedVersion,
+            incarnations.getIncarnation(id));
   }
 
   Collection<EdgeId> getWrittenEdges(VertexId endpoint) {
@@ -160,7 +179,7 @@ final class WriteBuffer {
     edges.forEach(
         (id, change) -> {
           if (change.properties == null && change.storedVersion != 0) {
-            mutations.add(new Mutation.DeleteEdge(id, change.storedVersion));
+            mutations.add(new Mutation.DeleteEdge(toStored(id), change.storedVersion));
           }
         });
     vertices.forEach(
@@ -168,16 +187,17 @@ final class WriteBuffer {
           boolean hasWrittenEdge = getWrittenEdges(id).stream().anyMatch(edge -> !isDeleted(edge));
           if (change.properties == null) {
             if (hasWrittenEdge) {
-              throw new CypherException(
-                  ErrorKind.CONSTRAINT_VIOLATION,
-                  "A node with relationships cannot be deleted; use DETACH DELETE");
+              throw createRemainingEdgeError();
             }
             if (change.storedVersion != 0) {
-              mutations.add(new Mutation.DeleteVertex(id, change.detached, change.storedVersion));
+              mutations.add(
+                  new Mutation.DeleteVertex(
+                      toStored(id), change.detached, change.storedVersion, change.unchangedEdges));
             }
-          } else if (!(change.merged && change.properties.isEmpty() && hasWrittenEdge)) {
+          } else if (!change.merged || !hasWrittenEdge || isOnlySource(id)) {
             // Otherwise the put of the edge creates the vertex, which then decides nothing.
-            mutations.add(new Mutation.PutVertex(id, change.properties, change.storedVersion));
+            mutations.add(
+                new Mutation.PutVertex(toStored(id), change.properties, change.storedVersion));
           }
         });
     edges.forEach(
@@ -185,12 +205,25 @@ final class WriteBuffer {
           if (change.properties != null && !isDeleted(id)) {
             mutations.add(
                 new Mutation.PutEdge(
-                    id,
+                    toStored(id),
                     change.timestampFixed ? change.timestampMs : null,
                     change.properties,
                     change.storedVersion));
           }
         });
     return mutations;
+  }
+
+  static CypherException createRemainingEdgeError() {
+    return new CypherException(
+        ErrorKind.CONSTRAINT_VIOLATION,
+        "A node with relationships cannot be deleted; use DETACH DELETE");
+  }
+
+  /** Returns whether {@code id} decides all written edges, so that its put costs no atomicity. */
+  private boolean isOnlySource(VertexId id) {
+    Collection<EdgeId> incident = getWrittenEdges(id);
+    return incident.size() == edges.size()
+        && incident.stream().allMatch(edge -> edge.source().equals(id));
   }
 }

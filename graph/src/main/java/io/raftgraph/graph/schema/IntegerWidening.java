@@ -10,7 +10,7 @@ import io.raftgraph.protocol.v1.Value;
  * Converts the integers of properties that are declared as doubles, because JSON encoders such as
  * JavaScript's write 100.0 as 100.
  */
-final class IntegerWidening {
+public final class IntegerWidening {
   /** A double represents every integer up to this magnitude exactly. */
   private static final long MAX_EXACT_INTEGER = 1L << 53;
 
@@ -36,7 +36,8 @@ final class IntegerWidening {
     return Slice.of(map.build().toByteArray());
   }
 
-  private static boolean isExact(long value) {
+  /** Returns whether {@code value} is converted. */
+  public static boolean isExact(long value) {
     return -MAX_EXACT_INTEGER <= value && value <= MAX_EXACT_INTEGER;
   }
 }

@@ -273,11 +273,22 @@ public final class BlockingCluster implements AutoCloseable {
     cluster.getProcesses().forEach(process -> process.isBusy = isBusy);
   }
 
+  /** Runs {@code tasks} as concurrent clients, whose blocking calls overlap in simulated time. */
+  public void runConcurrently(List<Runnable> tasks) {
+    Coroutines.runAll(tasks, this::runUntil);
+  }
+
   public void runFor(Duration duration) {
-    scheduler.runFor(duration.toNanos());
+    long endNs = scheduler.getNowNs() + duration.toNanos();
+    if (!Coroutines.tryYieldUntil(() -> scheduler.getNowNs() >= endNs)) {
+      scheduler.runFor(duration.toNanos());
+    }
   }
 
   public void runUntil(BooleanSupplier condition) {
+    if (Coroutines.tryYieldUntil(condition)) {
+      return;
+    }
     for (long deadlineNs = scheduler.getNowNs() + TIMEOUT_NS;
         !condition.getAsBoolean();
         scheduler.runFor(STEP_NS)) {

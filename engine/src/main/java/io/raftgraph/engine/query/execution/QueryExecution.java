@@ -11,6 +11,7 @@ import io.raftgraph.engine.query.routing.ReplicaSelector;
 import io.raftgraph.engine.runtime.RequestContext;
 import io.raftgraph.engine.runtime.RequestStage;
 import io.raftgraph.engine.runtime.ShardCall;
+import io.raftgraph.engine.runtime.SharedRound;
 import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.protocol.Bookmark;
@@ -102,6 +103,7 @@ public final class QueryExecution {
       long arrivalNs,
       Consumer<QueryExecution> plan) {
     context.beginStage(RequestStage.SHARDS);
+    SharedRound.endSharing(context);
     long timeoutNs = resources.getTimeoutNs(options);
     new QueryExecution(
             resources,

@@ -10,6 +10,7 @@ import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.RequestStage;
 import io.raftgraph.engine.runtime.Setting;
 import io.raftgraph.engine.runtime.ShardCall;
+import io.raftgraph.engine.runtime.SharedRound;
 import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.graph.schema.IndexLayout;
@@ -143,6 +144,7 @@ public final class ReadForwarder {
       return false;
     }
     forwardCounter.increment();
+    SharedRound.endSharing(read.context());
     read.context().beginStage(RequestStage.FORWARD);
     long timeoutNs =
         TIMEOUT_NS + ROUND_TRIP_COUNT * loop.getNode().getPeerHealth().getLatencyNs(node);

@@ -26,6 +26,7 @@ import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,6 +62,10 @@ final class Commit {
   private static final class Part {
     final List<Mutation> mutations = new ArrayList<>();
     final WriteRequest.Builder request = WriteRequest.newBuilder();
+
+    /** The index of each of {@link #mutations} in the transaction. */
+    final IntArrayList indexes = new IntArrayList();
+
     State state = State.NOT_APPLIED;
 
     /** The error of the last attempt. */
@@ -77,6 +82,7 @@ final class Commit {
   private final RetryPolicy retries;
   private final Budget budget;
   private final List<Part> parts = new ArrayList<>();
+  private long[] versions = new long[0];
   private long deadlineNs;
   private boolean hasStalled;
 
@@ -93,13 +99,16 @@ final class Commit {
     this.budget = budget;
   }
 
-  void applyMutations(List<Mutation> mutations) {
+  /** Returns the version in the result of each mutation. */
+  long[] applyMutations(List<Mutation> mutations) {
+    versions = new long[mutations.size()];
     for (ErrorDetail error = tryCommit(mutations); error != null; error = tryCommit(mutations)) {
       if (!hasNoEffect()) {
         throw createFailure(error);
       }
       retries.awaitRetry(error, budget);
     }
+    return versions;
   }
 
   /** Sends {@code mutations} under new request ids, and returns the first error. */
@@ -144,6 +153,7 @@ final class Commit {
               .computeIfAbsent(isAtomic ? 0 : getPhase(mutation), _ -> new TreeMap<>())
               .computeIfAbsent(shards[i], _ -> addPart(firstAttemptTimeMs));
       part.mutations.add(mutation);
+      part.indexes.addInt(i);
       part.request.addMutations(Messages.toMessage(mutation));
     }
     return phases.values();
@@ -221,7 +231,11 @@ final class Commit {
     hasStalled |= Errors.STALL_REFUSAL.equals(error);
     if (error == null) {
       part.state = State.APPLIED;
-      bookmarks.add(Messages.parseResponse(reply.response(), WriteResponse.parser()).getBookmark());
+      WriteResponse response = Messages.parseResponse(reply.response(), WriteResponse.parser());
+      bookmarks.add(response.getBookmark());
+      for (int i = 0; i < part.indexes.size(); i++) {
+        versions[part.indexes.getInt(i)] = response.getResults(i).getVersion();
+      }
     } else if (part.isRefused()) {
       part.state = State.NOT_APPLIED;
     } else if (error.getCode() == ErrorCode.OUTCOME_UNKNOWN

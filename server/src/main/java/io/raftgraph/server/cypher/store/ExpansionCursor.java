@@ -60,9 +60,14 @@ final class ExpansionCursor {
   private final Expansion expansion;
   private final List<Expansion.Source> sources;
   private final ReadClient client;
-  private final ExpansionRequests requests;
   private final Budget budget;
   private final SourceState[] states;
+
+  private ExpansionRequests requests;
+  private boolean isUnfiltered;
+
+  /** The most edges that one request selects, once a larger request was refused. */
+  private int maxRequestEdges = Integer.MAX_VALUE;
 
   /** The first source whose edges have not all been returned. */
   private int nextIndex;
@@ -90,12 +95,16 @@ final class ExpansionCursor {
           Math.min(
               expansion.limit(),
               Math.max(MIN_PROBE_LIMIT, (long) PROBE_GROWTH * state.exceededLimit));
-      if (minLimit > MAX_PROBE_LIMIT
+      if (minLimit > Math.min(MAX_PROBE_LIMIT, maxRequestEdges)
           || minLimit * state.bytesPerEdge
               > budget.getLimits().maxMemoryBytes() / PROBES_PER_BUDGET) {
         return readHubPage("", expansion.limit());
       }
-      probeSources((int) minLimit);
+      try {
+        probeSources((int) minLimit);
+      } catch (CypherException e) {
+        reduceRequests(e);
+      }
     }
     long pageBytes = bufferedBytes;
     List<Expansion.Match> matches = new ArrayList<>();
@@ -103,7 +112,7 @@ final class ExpansionCursor {
       SourceState state = states[nextIndex];
       List<Edge> edges = requireNonNull(state.edges);
       for (Edge edge : edges) {
-        matches.add(new Expansion.Match(nextIndex, edge));
+        matches.add(new Expansion.Match(nextIndex, edge, isUnfiltered));
       }
       bufferedBytes -= state.bytesPerEdge * edges.size();
       state.edges = List.of();
@@ -113,7 +122,8 @@ final class ExpansionCursor {
 
   /** Probes the next source, and later ones that have exceeded the same limit. */
   private void probeSources(int minLimit) {
-    int maxSourceCount = Math.max(1, BATCH_EDGES / minLimit);
+    int batchEdges = Math.min(BATCH_EDGES, maxRequestEdges);
+    int maxSourceCount = Math.max(1, batchEdges / minLimit);
     Map<RequestKey, Probe> probes = new LinkedHashMap<>();
     List<Integer> indexes = new ArrayList<>();
     List<List<Edge>> edgeLists = new ArrayList<>();
@@ -131,7 +141,7 @@ final class ExpansionCursor {
                 .computeIfAbsent(source.vertex(), _ -> new ArrayList<>()));
       }
     }
-    int limit = (int) Math.min(expansion.limit(), Math.max(minLimit, BATCH_EDGES / indexes.size()));
+    int limit = (int) Math.min(expansion.limit(), Math.max(minLimit, batchEdges / indexes.size()));
     // One more edge shows that a source exceeds the limit.
     long bytesPerEdge =
         runProbes(List.copyOf(probes.values()), limit < expansion.limit() ? limit + 1 : limit);
@@ -175,10 +185,17 @@ final class ExpansionCursor {
   }
 
   private Page<Expansion.Match> readHubPage(String pageToken, long remainingCount) {
-    int pageSize = (int) Math.min(BATCH_EDGES, remainingCount);
-    EdgeDecoder.Edges page =
-        decodeEdges(
-            client.read(requests.createPage(sources.get(nextIndex), pageSize, pageToken), budget));
+    // A later page could not drop them, because a token is valid only with its filters.
+    dropNeighborConditions();
+    int pageSize = (int) Math.min(Math.min(BATCH_EDGES, maxRequestEdges), remainingCount);
+    TraverseRequest request = requests.createPage(sources.get(nextIndex), pageSize, pageToken);
+    EdgeDecoder.Edges page;
+    try {
+      page = decodeEdges(client.read(request, budget));
+    } catch (CypherException e) {
+      reduceRequests(e);
+      return readHubPage(pageToken, remainingCount);
+    }
     if (page.listChanged()) {
       throw new CypherException(
           ErrorKind.WRITE_CONFLICT,
@@ -186,7 +203,7 @@ final class ExpansionCursor {
     }
     int index = nextIndex;
     List<Expansion.Match> matches =
-        page.edges().stream().map(edge -> new Expansion.Match(index, edge)).toList();
+        page.edges().stream().map(edge -> new Expansion.Match(index, edge, isUnfiltered)).toList();
     long pageBytes = bufferedBytes + page.estimatedBytes();
     if (!page.nextPageToken().isEmpty() && matches.size() < remainingCount) {
       String nextToken = page.nextPageToken();
@@ -194,6 +211,27 @@ final class ExpansionCursor {
       return new Page<>(matches, pageBytes, () -> readHubPage(nextToken, nextCount));
     }
     return new Page<>(matches, pageBytes, ++nextIndex < states.length ? this::readPage : null);
+  }
+
+  /** Makes the next request smaller than one that got {@code error}, or throws that. */
+  private void reduceRequests(CypherException error) {
+    if (error.getKind() != ErrorKind.LIMIT_EXCEEDED
+        || maxRequestEdges == 1
+        || budget.getRemainingEdges() < 0) {
+      throw error;
+    }
+    if (requests.hasNeighborConditions()) {
+      dropNeighborConditions();
+    } else {
+      maxRequestEdges = Math.min(BATCH_EDGES, maxRequestEdges) / PROBE_GROWTH;
+    }
+  }
+
+  private void dropNeighborConditions() {
+    if (requests.hasNeighborConditions()) {
+      requests = new ExpansionRequests(expansion.withoutNeighborConditions(), client);
+      isUnfiltered = true;
+    }
   }
 
   private EdgeDecoder.Edges decodeEdges(byte[] response) {

@@ -19,6 +19,9 @@ final class ExpansionRequests {
   private static final List<String> IDENTITY_FIELDS =
       List.of("edges.source", "edges.label", "edges.target", "edges.key", "edges.timestamp_ms");
 
+  /** A neighbor filter holds its candidates, so a request with more is refused early. */
+  private static final int MAX_CANDIDATE_COUNT = 1 << 17;
+
   private final Expansion expansion;
   private final ReadClient client;
   private final Step template;
@@ -51,6 +54,10 @@ final class ExpansionRequests {
         : labels.stream().filter(Messages::isStorableLabel).toList();
   }
 
+  boolean hasNeighborConditions() {
+    return template.hasVertexFilter();
+  }
+
   /** Returns false if no stored edge can match {@code source}, for which no request is valid. */
   boolean canMatch(Expansion.Source source) {
     return source.window().firstMs() <= source.window().lastMs()
@@ -80,8 +87,14 @@ final class ExpansionRequests {
     TraverseRequest.Builder request =
         client.createTraversal().setResult(TraverseRequest.Result.EDGES);
     vertices.forEach(vertex -> request.addStart(Messages.toMessage(vertex)));
+    if (hasNeighborConditions()) {
+      request.setMaxEdgesExamined(MAX_CANDIDATE_COUNT);
+    }
     if (expansion.properties().isEmpty()) {
       request.addAllResponseFields(IDENTITY_FIELDS);
+      if (client.isWritingStatement()) {
+        request.addResponseFields("edges.version");
+      }
       if (client.readsFollowers()) {
         request.addResponseFields("shards");
       }

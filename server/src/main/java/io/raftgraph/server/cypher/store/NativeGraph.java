@@ -16,6 +16,7 @@ import io.raftgraph.cypher.value.Direction;
 import io.raftgraph.cypher.value.Edge;
 import io.raftgraph.cypher.value.EdgeId;
 import io.raftgraph.cypher.value.VertexId;
+import io.raftgraph.protocol.ShardRouting;
 import io.raftgraph.protocol.v1.Degree;
 import io.raftgraph.protocol.v1.GetRequest;
 import io.raftgraph.protocol.v1.GetResponse;
@@ -64,7 +65,8 @@ public final class NativeGraph implements Graph {
   }
 
   @Override
-  public void beginStatement(boolean isDeleting) {
+  public void beginStatement(boolean isWriting, boolean isDeleting) {
+    client.beginStatement(isWriting);
     inHalves.beginStatement(isDeleting);
   }
 
@@ -219,13 +221,25 @@ public final class NativeGraph implements Graph {
   }
 
   @Override
+  public int getShard(VertexId id) {
+    return ShardRouting.getShard(Messages.toMessage(id), api.getShardCount());
+  }
+
+  @Override
+  public Map<String, Object> convertProperties(
+      SchemaName.Kind labelKind, String label, Map<String, Object> properties) {
+    return schemaNames.widenIntegers(labelKind, label, properties);
+  }
+
+  @Override
   public boolean hasOneShard() {
     return api.getShardCount() == 1;
   }
 
   @Override
-  public void write(List<Mutation> mutations, Budget budget) {
-    new Commit(api, random, bookmarks, retries, budget).applyMutations(mutations);
+  public long[] write(List<Mutation> mutations, Budget budget) {
+    long[] versions = new Commit(api, random, bookmarks, retries, budget).applyMutations(mutations);
     retries.markCommitted();
+    return versions;
   }
 }

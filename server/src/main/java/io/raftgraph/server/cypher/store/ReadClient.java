@@ -32,12 +32,13 @@ final class ReadClient {
   private static final int MAX_NAMED_PROPERTIES = 16;
 
   private final NativeApi api;
-  private final Consistency consistency;
+  private final boolean allowsFollowers;
   private final @Nullable Long maxLagMs;
   private final Bookmarks bookmarks;
   private final RetryPolicy retries;
   private final InHalfWaits inHalves;
   private long lagMs;
+  private boolean isWritingStatement;
 
   ReadClient(
       NativeApi api,
@@ -50,26 +51,37 @@ final class ReadClient {
     this.api = api;
     this.bookmarks = bookmarks;
     // No bookmark covers several histories, but a leader read needs none.
-    boolean isFollower = options.followerReads() && bookmarks.haveOneHistory();
-    consistency = isFollower ? Consistency.FOLLOWER : Consistency.LEADER;
-    maxLagMs = isFollower ? options.maxLagMs() : null;
+    allowsFollowers = options.followerReads() && bookmarks.haveOneHistory();
+    maxLagMs = options.maxLagMs();
+  }
+
+  /** A follower read may be older than an earlier read, so a writing statement sends none. */
+  void beginStatement(boolean isWriting) {
+    isWritingStatement = isWriting;
+  }
+
+  boolean isWritingStatement() {
+    return isWritingStatement;
   }
 
   GetRequest.Builder createGet() {
-    var request = GetRequest.newBuilder().setConsistency(consistency).setBookmark(getBookmark());
-    return maxLagMs == null ? request : request.setMaxLagMs(maxLagMs);
+    var request =
+        GetRequest.newBuilder().setConsistency(getConsistency()).setBookmark(getBookmark());
+    return maxLagMs == null || !readsFollowers() ? request : request.setMaxLagMs(maxLagMs);
   }
 
   TraverseRequest.Builder createTraversal() {
     var request =
-        TraverseRequest.newBuilder().setConsistency(consistency).setBookmark(getBookmark());
-    return maxLagMs == null ? request : request.setMaxLagMs(maxLagMs);
+        TraverseRequest.newBuilder().setConsistency(getConsistency()).setBookmark(getBookmark());
+    return maxLagMs == null || !readsFollowers() ? request : request.setMaxLagMs(maxLagMs);
   }
 
   ScanVerticesRequest.Builder createScan() {
     var request =
-        ScanVerticesRequest.newBuilder().setConsistency(consistency).setBookmark(getBookmark());
-    return maxLagMs == null ? request : request.setMaxLagMs(maxLagMs);
+        ScanVerticesRequest.newBuilder()
+            .setConsistency(getConsistency())
+            .setBookmark(getBookmark());
+    return maxLagMs == null || !readsFollowers() ? request : request.setMaxLagMs(maxLagMs);
   }
 
   /**
@@ -126,7 +138,7 @@ final class ReadClient {
   }
 
   boolean readsFollowers() {
-    return consistency == Consistency.FOLLOWER;
+    return allowsFollowers && !isWritingStatement;
   }
 
   /** Returns the highest {@code lag_ms} of the reads since the last call. */
@@ -163,7 +175,11 @@ final class ReadClient {
     }
   }
 
+  private Consistency getConsistency() {
+    return readsFollowers() ? Consistency.FOLLOWER : Consistency.LEADER;
+  }
+
   private String getBookmark() {
-    return consistency == Consistency.FOLLOWER ? bookmarks.getMerged() : "";
+    return readsFollowers() ? bookmarks.getMerged() : "";
   }
 }

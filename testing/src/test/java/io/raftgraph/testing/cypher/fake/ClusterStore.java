@@ -26,9 +26,15 @@ import java.util.SplittableRandom;
 public final class ClusterStore implements TestStore, AutoCloseable {
   public final SimulatedApi api;
   public final BlockingCluster cluster;
-  private final SplittableRandom random = new SplittableRandom(2);
+  private final SplittableRandom random;
 
   public ClusterStore(SimulatedApi api) {
+    this(api, 2);
+  }
+
+  /** {@code seed} determines the request ids, so it must differ between stores of one cluster. */
+  public ClusterStore(SimulatedApi api, long seed) {
+    this.random = new SplittableRandom(seed);
     this.api = api;
     this.cluster = api.cluster;
   }

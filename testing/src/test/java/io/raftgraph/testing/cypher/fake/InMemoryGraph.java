@@ -32,6 +32,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -158,7 +159,8 @@ public final class InMemoryGraph implements Graph, TestStore {
                       edge.id(),
                       edge.timestampMs(),
                       selectProperties(edge.properties(), expansion.properties()),
-                      edge.version())));
+                      edge.version()),
+                  false));
         }
       }
     }
@@ -222,10 +224,16 @@ public final class InMemoryGraph implements Graph, TestStore {
   }
 
   @Override
-  public void write(List<Mutation> mutations, Budget budget) {
+  public int getShard(VertexId id) {
+    return 0;
+  }
+
+  @Override
+  public long[] write(List<Mutation> mutations, Budget budget) {
     calls.add("write");
     Map<VertexId, Vertex> newVertices = new LinkedHashMap<>(vertices);
     Map<EdgeId, Edge> newEdges = new LinkedHashMap<>(edges);
+    long[] versions = LongStream.rangeClosed(sequence + 1, sequence + mutations.size()).toArray();
     mutations.forEach(mutation -> applyMutation(mutation, newVertices, newEdges));
     lastMutations = mutations;
     vertices = newVertices;
@@ -241,6 +249,7 @@ public final class InMemoryGraph implements Graph, TestStore {
               endpoint ->
                   edgesByEndpoint.computeIfAbsent(endpoint, _ -> new ArrayList<>()).add(edge));
     }
+    return versions;
   }
 
   private void applyMutation(
@@ -270,6 +279,11 @@ public final class InMemoryGraph implements Graph, TestStore {
       }
       case Mutation.DeleteVertex delete -> {
         checkVersion(newVertices.remove(delete.id()), delete.expectedVersion());
+        if (delete.unchangedEdges() != null
+            && newEdges.values().stream()
+                .anyMatch(edge -> delete.unchangedEdges().isViolatedBy(delete.id(), edge, 0))) {
+          throw new CypherException(ErrorKind.WRITE_CONFLICT, "An edge has changed");
+        }
         if (newEdges.keySet().removeIf(edge -> edge.isIncidentTo(delete.id(), Direction.BOTH))
             && !delete.detach()) {
           throw new CypherException(ErrorKind.CONSTRAINT_VIOLATION, "The vertex has edges");

@@ -30,7 +30,7 @@ public final class TestDatabase {
   private final TestStore store;
   private final boolean allowsPartial;
   private final boolean pushdown;
-  private final SplittableRandom random = new SplittableRandom(1);
+  private final SplittableRandom random;
 
   public TestDatabase(InMemoryGraph graph, boolean pushdown) {
     this(graph, pushdown, false);
@@ -38,6 +38,12 @@ public final class TestDatabase {
 
   /** {@code allowsPartial} applies to the transactions that {@link #run} begins. */
   public TestDatabase(TestStore store, boolean pushdown, boolean allowsPartial) {
+    this(store, pushdown, allowsPartial, 1);
+  }
+
+  /** {@code seed} determines the generated keys. */
+  public TestDatabase(TestStore store, boolean pushdown, boolean allowsPartial, long seed) {
+    this.random = new SplittableRandom(seed);
     this.store = store;
     this.allowsPartial = allowsPartial;
     this.pushdown = pushdown;

@@ -1,0 +1,142 @@
+package io.raftgraph.cypher.transaction;
+
+import io.raftgraph.cypher.error.CypherException;
+import io.raftgraph.cypher.error.ErrorKind;
+import io.raftgraph.cypher.graph.Expansion;
+import io.raftgraph.cypher.graph.PropertySelection;
+import io.raftgraph.cypher.graph.TimeWindow;
+import io.raftgraph.cypher.graph.UnchangedEdges;
+import io.raftgraph.cypher.value.Direction;
+import io.raftgraph.cypher.value.Edge;
+import io.raftgraph.cypher.value.VertexId;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stored edges of one vertex in a {@code DETACH DELETE}. They are written without a mutation of
+ * their own, so the vertex's mutation gets a condition on the lists that the statement has read.
+ */
+final class Detachment {
+  private final VertexId vertex;
+  private final StoredGraph graph;
+  private final ReadValidator validator;
+  private final List<EdgeReads> readSets;
+
+  // The lists that the statement has read. The direction is null if there is none.
+  private @Nullable Direction direction;
+  private final Set<String> labels = new TreeSet<>();
+  private boolean hasAllLabels;
+
+  private final List<Edge> edges = new ArrayList<>();
+  private boolean hasMoreEdges;
+  private long edgeBytes;
+
+  Detachment(VertexId vertex, StoredGraph graph, ReadValidator validator) {
+    this.vertex = vertex;
+    this.graph = graph;
+    this.validator = validator;
+    readSets = validator.listEdgeReads();
+    readSets.stream()
+        .flatMap(reads -> reads.findReads(vertex))
+        .forEach(
+            read -> {
+              Direction followed = read.expansion.direction();
+              addLists(
+                  read.source.vertex().equals(vertex) ? followed : followed.reverse(),
+                  read.expansion.labels());
+            });
+  }
+
+  /** Selects all edges of the vertex, for {@link #addEdge}. */
+  Expansion createExpansion() {
+    return createExpansion(Direction.BOTH, Set.of());
+  }
+
+  void addEdge(Edge edge) {
+    if (readSets.stream().anyMatch(reads -> reads.couldHaveSeen(edge.id()))) {
+      addLists(
+          edge.id().source().equals(vertex) ? Direction.OUT : Direction.IN,
+          Set.of(edge.id().label()));
+    }
+    hasMoreEdges |= edges.size() == UnchangedEdges.MAX_EDGE_COUNT;
+    if (!hasMoreEdges) {
+      edgeBytes += graph.budget().retain(graph.budget().estimateBytes(edge));
+      edges.add(edge);
+    }
+  }
+
+  /** Checks the edges against the statement's reads. Returns null if it has read none. */
+  @Nullable UnchangedEdges finishCondition() {
+    try {
+      return direction == null ? null : createCondition(direction);
+    } finally {
+      clearEdges();
+    }
+  }
+
+  private UnchangedEdges createCondition(Direction readDirection) {
+    Set<String> readLabels = hasAllLabels ? Set.of() : Set.copyOf(labels);
+    if (hasMoreEdges) {
+      clearEdges();
+      graph.visitEdges(
+          createExpansion(readDirection, readLabels),
+          match -> {
+            addEdge(match.edge());
+            if (hasMoreEdges) {
+              throw createLimitError();
+            }
+          });
+    }
+    Map<Integer, Long> maxVersionsByShard = new HashMap<>();
+    UnchangedEdges condition = new UnchangedEdges(readDirection, readLabels, maxVersionsByShard);
+    for (Edge edge : edges) {
+      if (condition.selects(vertex, edge.id())) {
+        validator.checkEdge(edge.id(), edge);
+        maxVersionsByShard.merge(
+            graph.graph().getShard(edge.id().source()), edge.version(), Math::max);
+      }
+    }
+    return condition;
+  }
+
+  private Expansion createExpansion(Direction selectedDirection, Set<String> selectedLabels) {
+    Set<String> names = new HashSet<>();
+    readSets.forEach(reads -> names.addAll(reads.getConditionNames()));
+    return new Expansion(
+        List.of(new Expansion.Source(vertex, null, TimeWindow.ALL)),
+        selectedDirection,
+        selectedLabels,
+        Set.of(),
+        List.of(),
+        List.of(),
+        Expansion.NO_LIMIT,
+        new PropertySelection(false, names));
+  }
+
+  private void addLists(Direction listDirection, Set<String> listLabels) {
+    direction = direction == null || direction == listDirection ? listDirection : Direction.BOTH;
+    hasAllLabels |= listLabels.isEmpty();
+    labels.addAll(listLabels);
+  }
+
+  private void clearEdges() {
+    graph.budget().release(edgeBytes);
+    edgeBytes = 0;
+    edges.clear();
+    hasMoreEdges = false;
+  }
+
+  private static CypherException createLimitError() {
+    return new CypherException(
+        ErrorKind.LIMIT_EXCEEDED,
+        "DETACH DELETE checks that the relationships which its statement has matched are unchanged, and the node has more than "
+            + UnchangedEdges.MAX_EDGE_COUNT
+            + " of those types. Match the node by its key alone, or delete its relationships first");
+  }
+}

@@ -1,0 +1,60 @@
+package io.raftgraph.cypher.transaction;
+
+import io.raftgraph.cypher.graph.Condition;
+import io.raftgraph.cypher.graph.Expansion;
+import io.raftgraph.cypher.value.Edge;
+import io.raftgraph.cypher.value.EdgeId;
+
+/** What an expansion has read at one of its sources. Edges arrive newest first. */
+final class EdgeRead {
+  private static final long ODD_MULTIPLIER = 0x9E3779B97F4A7C15L;
+
+  final Expansion expansion;
+  final Expansion.Source source;
+  private final long number;
+  private long edgeCount;
+
+  /** Unless {@link #isComplete}, only the edges that are newer than this were all returned. */
+  private long lastTimestampMs = Long.MAX_VALUE;
+
+  private boolean isComplete;
+
+  EdgeRead(long number, Expansion expansion, Expansion.Source source) {
+    this.number = number;
+    this.expansion = expansion;
+    this.source = source;
+  }
+
+  void countEdge(Edge edge) {
+    edgeCount++;
+    lastTimestampMs = edge.timestampMs();
+  }
+
+  /** Records that the expansion has no further edge of this source. */
+  void finish() {
+    isComplete = edgeCount < expansion.limit();
+  }
+
+  /** Returns a hash of this read together with the edge that has {@code edgeHash}. */
+  long getEntryKey(long edgeHash) {
+    return edgeHash + number * ODD_MULTIPLIER;
+  }
+
+  /** Returns the timestamp below which this read says nothing. */
+  long getOldestTimestampMs() {
+    return isComplete ? source.window().firstMs() : lastTimestampMs;
+  }
+
+  boolean connects(EdgeId id) {
+    return expansion.connects(source, id);
+  }
+
+  /** Returns whether this read would have returned {@code edge} in that state. */
+  boolean selects(Edge edge) {
+    return (isComplete || edge.timestampMs() > lastTimestampMs)
+        && edge.timestampMs() >= source.window().firstMs()
+        && edge.timestampMs() <= source.window().lastMs()
+        && connects(edge.id())
+        && Condition.meetsAll(edge.properties(), expansion.edgeConditions());
+  }
+}

@@ -1,0 +1,187 @@
+package io.raftgraph.cypher.transaction;
+
+import static io.raftgraph.cypher.transaction.ElementHashes.ENTRY_BYTES;
+import static io.raftgraph.cypher.transaction.ElementHashes.MISSING;
+import static io.raftgraph.cypher.transaction.ElementHashes.hashEdge;
+
+import io.raftgraph.cypher.budget.Budget;
+import io.raftgraph.cypher.graph.Expansion;
+import io.raftgraph.cypher.value.Direction;
+import io.raftgraph.cypher.value.Edge;
+import io.raftgraph.cypher.value.EdgeId;
+import io.raftgraph.cypher.value.VertexId;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.agrona.collections.Long2LongHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Reads of edges, with the version of each edge that they have returned. */
+final class EdgeReads {
+  private static final int READ_BYTES = 256;
+  private static final int IN_HALF_BYTES = 32;
+  private static final int LIST_BYTES = 96;
+
+  /** An edge that {@code read} has returned at its target. */
+  private record InHalf(EdgeRead read, long edgeHash) {}
+
+  private final Budget budget;
+
+  /** The reads without a neighbor, by their vertex. */
+  private final Map<VertexId, List<EdgeRead>> listReads = new HashMap<>();
+
+  /** The reads with a neighbor, by each of their two vertices. */
+  private final Map<VertexId, List<EdgeRead>> pairReads = new HashMap<>();
+
+  private final Map<VertexId, List<InHalf>> inHalvesBySource = new HashMap<>();
+
+  /** By {@link EdgeRead#getEntryKey}. */
+  private final Long2LongHashMap returnedVersions = new Long2LongHashMap(MISSING);
+
+  /** The first result of reading an edge by its identity, or 0, by the edge's hash. */
+  private final Long2LongHashMap lookedUpVersions = new Long2LongHashMap(MISSING);
+
+  /** What the statement's own batches have since made of an edge, which replaces what was read. */
+  private final Long2LongHashMap committedVersions = new Long2LongHashMap(MISSING);
+
+  private final Set<String> conditionNames = new HashSet<>();
+  private long readCount;
+  private long sizeBytes;
+
+  EdgeReads(Budget budget) {
+    this.budget = budget;
+  }
+
+  EdgeRead addRead(Expansion expansion, Expansion.Source source) {
+    EdgeRead read = new EdgeRead(++readCount, expansion, source);
+    retainBytes(READ_BYTES);
+    expansion.edgeConditions().forEach(condition -> conditionNames.add(condition.property()));
+    VertexId neighbor = source.neighbor();
+    addToList(neighbor == null ? listReads : pairReads, source.vertex(), read);
+    if (neighbor != null && !neighbor.equals(source.vertex())) {
+      addToList(pairReads, neighbor, read);
+    }
+    return read;
+  }
+
+  /** With {@code isInHalf}, the edge is also among the {@link #findInHalfReads} of its source. */
+  void addEdge(EdgeRead read, Edge edge, boolean isInHalf) {
+    long edgeHash = hashEdge(edge.id());
+    putFirst(returnedVersions, read.getEntryKey(edgeHash), edge.version());
+    if (isInHalf) {
+      retainBytes(IN_HALF_BYTES);
+      addToList(inHalvesBySource, edge.id().source(), new InHalf(read, edgeHash));
+    }
+  }
+
+  void addLookUp(EdgeId id, long version) {
+    putFirst(lookedUpVersions, hashEdge(id), version);
+  }
+
+  void addCommitted(EdgeId id, long version) {
+    if (couldHaveSeen(id) && committedVersions.put(hashEdge(id), version) == MISSING) {
+      retainBytes(ENTRY_BYTES);
+    }
+  }
+
+  /** Returns the properties that {@link #agreesWith} needs. */
+  Set<String> getConditionNames() {
+    return conditionNames;
+  }
+
+  boolean couldHaveSeen(EdgeId id) {
+    return (!lookedUpVersions.isEmpty() && lookedUpVersions.containsKey(hashEdge(id)))
+        || findReads(id).findAny().isPresent();
+  }
+
+  /** Returns whether each read had the result that it has if the edge is {@code stored}. */
+  boolean agreesWith(EdgeId id, @Nullable Edge stored) {
+    long edgeHash = hashEdge(id);
+    long version = stored == null ? 0 : stored.version();
+    long lookedUpVersion = lookedUpVersions.get(edgeHash);
+    if (committedVersions.containsKey(edgeHash)) {
+      return committedVersions.get(edgeHash) == version;
+    }
+    return (lookedUpVersion == MISSING || lookedUpVersion == version)
+        && findReads(id).allMatch(read -> agreesWith(read, edgeHash, stored));
+  }
+
+  private boolean agreesWith(EdgeRead read, long edgeHash, @Nullable Edge stored) {
+    long returnedVersion = returnedVersions.get(read.getEntryKey(edgeHash));
+    return returnedVersion == MISSING
+        ? stored == null || !read.selects(stored)
+        : stored != null && stored.version() == returnedVersion;
+  }
+
+  /**
+   * Returns whether {@code read} had the result that it has if the edge is {@code stored}, or the
+   * statement has changed that edge itself.
+   */
+  boolean agreesOrHasCommitted(EdgeRead read, long edgeHash, @Nullable Edge stored) {
+    return committedVersions.containsKey(edgeHash) || agreesWith(read, edgeHash, stored);
+  }
+
+  /** Returns the reads that name {@code vertex} as their own vertex or as the neighbor. */
+  Stream<EdgeRead> findReads(VertexId vertex) {
+    return Stream.concat(getList(listReads, vertex).stream(), getList(pairReads, vertex).stream());
+  }
+
+  /**
+   * Returns the reads at other vertices that name {@code source} as their neighbor or have returned
+   * its out edges, each with the hashes of those edges.
+   */
+  Map<EdgeRead, Set<Long>> findInHalfReads(VertexId source) {
+    Map<EdgeRead, Set<Long>> edgeHashesByRead = new LinkedHashMap<>();
+    for (EdgeRead read : getList(pairReads, source)) {
+      if (!read.source.vertex().equals(source) && read.expansion.direction() != Direction.OUT) {
+        edgeHashesByRead.put(read, new HashSet<>());
+      }
+    }
+    for (InHalf half : getList(inHalvesBySource, source)) {
+      edgeHashesByRead.computeIfAbsent(half.read(), _ -> new HashSet<>()).add(half.edgeHash());
+    }
+    return edgeHashesByRead;
+  }
+
+  void releaseMemory() {
+    budget.release(sizeBytes);
+  }
+
+  private Stream<EdgeRead> findReads(EdgeId id) {
+    List<EdgeRead> atSource = getList(pairReads, id.source());
+    List<EdgeRead> atTarget = getList(pairReads, id.target());
+    return Stream.of(
+            getList(listReads, id.source()),
+            getList(listReads, id.target()),
+            atSource.size() <= atTarget.size() ? atSource : atTarget)
+        .flatMap(List::stream)
+        .filter(read -> read.connects(id));
+  }
+
+  private <T> List<T> getList(Map<VertexId, List<T>> lists, VertexId vertex) {
+    return lists.getOrDefault(vertex, List.of());
+  }
+
+  private <T> void addToList(Map<VertexId, List<T>> lists, VertexId vertex, T element) {
+    List<T> list = lists.computeIfAbsent(vertex, _ -> new ArrayList<>(1));
+    if (list.isEmpty()) {
+      retainBytes(LIST_BYTES + budget.estimateBytes(vertex));
+    }
+    list.add(element);
+  }
+
+  private void putFirst(Long2LongHashMap versions, long key, long version) {
+    if (versions.putIfAbsent(key, version) == MISSING) {
+      retainBytes(ENTRY_BYTES);
+    }
+  }
+
+  private void retainBytes(long bytes) {
+    sizeBytes += budget.retain(bytes);
+  }
+}
