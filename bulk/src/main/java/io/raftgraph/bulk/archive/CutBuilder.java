@@ -14,7 +14,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +34,13 @@ public final class CutBuilder {
       LogPoint end,
       long loggedTimeMs,
       @Nullable EntryDependencies dependencies) {}
+
+  /**
+   * The time of an entry.
+   *
+   * @param heldBackSinceMs the start of the held-back period that it belongs to or ends, or 0
+   */
+  public record EntryTime(long loggedTimeMs, long heldBackSinceMs, boolean endsHeldBackPeriod) {}
 
   private static final class Group {
     final ArrayDeque<PendingEntry> pendingEntries = new ArrayDeque<>();
@@ -71,9 +77,9 @@ public final class CutBuilder {
    * @throws CorruptFileException if they are damaged or do not continue the log; none is added
    */
   @CanIgnoreReturnValue
-  public LongStream addRecords(int shard, ByteString records) {
+  public List<EntryTime> addRecords(int shard, ByteString records) {
     if (records.isEmpty()) {
-      return LongStream.empty();
+      return List.of();
     }
     String source = "of shard " + shard;
     byte[] array = records.toByteArray();
@@ -81,6 +87,7 @@ public final class CutBuilder {
     EncodedRecords.Cursor cursor =
         EncodedRecords.verify(source, ByteBuffer.wrap(array), end.getIndex() + 1).openCursor(0);
     List<PendingEntry> entries = new ArrayList<>();
+    List<EntryTime> times = new ArrayList<>();
     while (cursor.nextRecord()) {
       LogPoint.Builder next =
           end.toBuilder()
@@ -108,13 +115,18 @@ public final class CutBuilder {
                 groups.size() - 1,
                 next);
       }
+      if (loggedTimeMs != 0) {
+        boolean isHeldBack = next.getHeldBackSinceMs() != 0;
+        long sinceMs = isHeldBack ? next.getHeldBackSinceMs() : end.getHeldBackSinceMs();
+        times.add(new EntryTime(loggedTimeMs, sinceMs, sinceMs != 0 && !isHeldBack));
+      }
       end = next.build();
       entries.add(
           new PendingEntry(
               array, cursor.getOffset(), cursor.getEndOffset(), end, loggedTimeMs, dependencies));
     }
     groups.get(shard).pendingEntries.addAll(entries);
-    return entries.stream().mapToLong(PendingEntry::loggedTimeMs).filter(timeMs -> timeMs != 0);
+    return times;
   }
 
   /**

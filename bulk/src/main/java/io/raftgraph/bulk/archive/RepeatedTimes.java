@@ -1,5 +1,6 @@
 package io.raftgraph.bulk.archive;
 
+import java.time.Instant;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -9,17 +10,33 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * The times that cluster time has passed twice, because it went back. Every other time divides a
+ * The times at which cluster time was wrong or uncertain, and those that it has passed twice. Every other time divides a
  * chain into an earlier and a later part, which a search by time relies on. Not thread-safe.
  */
 public final class RepeatedTimes {
   private final RangeSet<Long> timesMs = TreeRangeSet.create();
 
-  /** Starts with the periods that are known through {@code increment}. */
+  /** Starts with the periods that have ended by {@code increment}. */
   public RepeatedTimes(Increment increment) {
     increment
         .getRepeatedPeriodsList()
         .forEach(period -> timesMs.add(Range.closed(period.getStartMs(), period.getEndMs())));
+  }
+
+  /** Returns all periods of {@code increment}. One that has not ended has the highest end. */
+  public static RepeatedTimes readAllPeriods(Increment increment) {
+    RepeatedTimes times = new RepeatedTimes(increment);
+    if (increment.hasOpenPeriodStartMs()) {
+      times.addPeriod(increment.getOpenPeriodStartMs(), Long.MAX_VALUE);
+    }
+    return times;
+  }
+
+  public static String describePeriod(Increment.Period period) {
+    Instant start = Instant.ofEpochMilli(period.getStartMs());
+    return period.getEndMs() == Long.MAX_VALUE
+        ? "since " + start
+        : "from " + start + " to " + Instant.ofEpochMilli(period.getEndMs());
   }
 
   public static boolean isBackwardStep(long previousTimeMs, long timeMs) {

@@ -1,5 +1,7 @@
 package io.raftgraph.cli.bulk;
 
+import io.raftgraph.bulk.archive.RepeatedTimes;
+import io.raftgraph.engine.archive.proto.Increment;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.raftgraph.bulk.archive.Archive;
 import io.raftgraph.bulk.archive.ChainReader;
@@ -13,7 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** Describes the times that an archive can restore, and its gaps. */
+/** Describes the times that an archive can restore, its gaps, and its uncertain times. */
 final class ArchiveReport {
   private ArchiveReport() {}
 
@@ -23,6 +25,7 @@ final class ArchiveReport {
     List<Map<String, Object>> chains = new ArrayList<>();
     List<String> lines = new ArrayList<>();
     long lagMs = Long.MAX_VALUE;
+    List<Increment.Period> periods = List.of();
     for (ChainReader reader : archive.listChains()) {
       Chain chain = reader.chain();
       Map<String, Object> fields = new TreeMap<>(Map.of("number", chain.getNumber()));
@@ -33,18 +36,26 @@ final class ArchiveReport {
                 .formatted(Instant.ofEpochMilli(chain.getStartTimeMs()), chain.getGapCause()));
       }
       RestorePoint.TimeRange range = RestorePoint.findRange(reader).orElse(null);
-      lines.add(
-          "Chain %d: %s"
-              .formatted(
-                  chain.getNumber(), range == null ? "its first snapshots are missing" : range));
+      String absence =
+          chain.getIsAbandoned()
+              ? "the cluster has given up its history"
+              : "its first snapshots are missing";
+      lines.add("Chain %d: %s".formatted(chain.getNumber(), range == null ? absence : range));
       if (range != null) {
         fields.put("earliest_time", Instant.ofEpochMilli(range.earliestMs()).toString());
         fields.put("latest_time", Instant.ofEpochMilli(range.getLatestMs()).toString());
+        periods = RepeatedTimes.readAllPeriods(range.last()).listPeriods();
         lagMs = System.currentTimeMillis() - range.getLatestMs();
       }
       chains.add(fields);
     }
     Map<String, Object> fields = new TreeMap<>(Map.of("chains", chains));
+    fields.put("uncertain_periods", periods.stream().map(ArchiveReport::toFields).toList());
+    periods.forEach(
+        period ->
+            lines.add(
+                "Not restorable %s: cluster time was wrong or unconfirmed."
+                    .formatted(RepeatedTimes.describePeriod(period))));
     if (lagMs == Long.MAX_VALUE) {
       lines.add("No time can be restored yet.");
     } else {
@@ -53,5 +64,14 @@ final class ArchiveReport {
     }
     output.printFields(fields, () -> String.join(System.lineSeparator(), lines));
     return lagMs;
+  }
+
+  private static Map<String, String> toFields(Increment.Period period) {
+    Map<String, String> fields = new TreeMap<>();
+    fields.put("start_time", Instant.ofEpochMilli(period.getStartMs()).toString());
+    if (period.getEndMs() != Long.MAX_VALUE) {
+      fields.put("end_time", Instant.ofEpochMilli(period.getEndMs()).toString());
+    }
+    return fields;
   }
 }

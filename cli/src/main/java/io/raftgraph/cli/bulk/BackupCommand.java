@@ -1,5 +1,6 @@
 package io.raftgraph.cli.bulk;
 
+import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.bulk.archive.Archive;
 import io.raftgraph.bulk.archive.TaskRunner;
 import io.raftgraph.bulk.archive.restore.RestorePoint;
@@ -93,6 +94,10 @@ public final class BackupCommand implements Callable<Integer> {
       if (maxLag != null && lagMs > maxLag.toMillis()) {
         throw new CommandException(
             "the archive lags by more than --max-lag; check its 'raftgraph backup --follow'");
+      }
+      if (maxLag != null && -lagMs > Math.max(maxLag.toMillis(), ClusterClock.TOLERANCE_MS)) {
+        throw new CommandException(
+            "the archive ends in the future by more than --max-lag, so its lag is unknown; check the clocks of the nodes and of this machine");
       }
     }
   }

@@ -1,5 +1,9 @@
 package io.raftgraph.cli.bulk;
 
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import io.raftgraph.bulk.archive.RepeatedTimes;
+import io.raftgraph.engine.archive.proto.Increment;
 import io.raftgraph.bulk.BulkException;
 import io.raftgraph.bulk.archive.backup.Archiver;
 import io.raftgraph.bulk.archive.store.ObjectStore;
@@ -74,14 +78,18 @@ final class FollowOptions {
               store,
               steps.getTasks(),
               new SecureRandom(),
+              System::currentTimeMillis,
               new Archiver.Options(retention, snapshotInterval, MIN_LOG_BYTES),
               cause -> printGapAlert(cause, output));
       steps.repeatWhileBehind("reading the logs", interval, archiver::copyLogs);
       steps.repeatStep("fetching the cluster map", POLL_INTERVAL, archiver::refreshMap);
       steps.repeatStep("copying snapshots", POLL_INTERVAL, archiver::copySnapshots);
+      Set<Long> reportedStartsMs = ConcurrentHashMap.newKeySet();
+      Runnable reportPeriods = () -> printPeriodAlerts(archiver, reportedStartsMs, output);
       LongSupplier getTimeMs = () -> archiver.isRestorable() ? archiver.getCompleteTimeMs() : 0;
       if (isFollowing) {
         steps.repeatStep("reporting", reportInterval, () -> steps.printLag(getTimeMs.getAsLong()));
+        steps.repeatStep("checking the times", POLL_INTERVAL, reportPeriods);
         steps.repeatStep(
             "pruning",
             Collections.min(List.of(retention.dividedBy(10), MAX_PRUNE_INTERVAL)),
@@ -100,6 +108,7 @@ final class FollowOptions {
         if (keptDuration != null) {
           pruneArchive(archiver, steps);
         }
+        reportPeriods.run();
         steps.printLag(getTimeMs.getAsLong());
       }
     }
@@ -111,6 +120,20 @@ final class FollowOptions {
       archiver.pruneArchive(System.currentTimeMillis());
     } catch (BulkException e) {
       steps.printWarning("pruning failed: " + e.getMessage());
+    }
+  }
+
+  private static void printPeriodAlerts(
+      Archiver archiver, Set<Long> reportedStartsMs, OutputOptions output) {
+    for (Increment.Period period : archiver.listUncertainPeriods()) {
+      if (reportedStartsMs.add(period.getStartMs())) {
+        output
+            .getErrorWriter()
+            .printf(
+                "ALERT: the times %s cannot be restored, because cluster time was wrong or unconfirmed. Check the clocks of the nodes and of this machine.%n",
+                RepeatedTimes.describePeriod(period))
+            .flush();
+      }
     }
   }
 

@@ -1,5 +1,6 @@
 package io.raftgraph.engine.archive;
 
+import io.raftgraph.engine.clock.HeldBackTimes;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.raftgraph.engine.wire.SystemKeys;
 import io.raftgraph.graph.schema.SchemaState;
@@ -29,16 +30,19 @@ public final class LogPoints {
   /** Returns the end of a log, whose entries {@code state} has applied. */
   static LogPoint fromEnd(LogPosition end, ShardState state) {
     LogPoint.Builder point = fromPosition(end).setNextSequence(state.getNextSequence());
-    for (String key : List.of(SystemKeys.SHARD_SCHEMA, SystemKeys.SCHEMA_STATE)) {
+    for (String key : List.of(SystemKeys.SHARD_SCHEMA, SystemKeys.SCHEMA_STATE, SystemKeys.HELD_BACK_TIMES)) {
       applySystemValue(point, key, state.getSystemValue(key));
     }
     return point.build();
   }
 
-  /** Updates {@code point} if {@code key} holds its group's schema, and then returns that. */
+  /** Updates the fields of {@code point} that {@code key} holds, and returns its schema, if any. */
   @CanIgnoreReturnValue
   public static Optional<SchemaState> applySystemValue(
       LogPoint.Builder point, String key, @Nullable SystemValue value) {
+    if (key.equals(SystemKeys.HELD_BACK_TIMES)) {
+      point.setHeldBackSinceMs(HeldBackTimes.getRunningStartMs(value));
+    }
     ShardSchema schema;
     if (value != null && key.equals(SystemKeys.SHARD_SCHEMA)) {
       schema = ShardSchema.decode(value.bytes());

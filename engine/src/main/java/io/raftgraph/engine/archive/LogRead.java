@@ -26,6 +26,7 @@ final class LogRead {
   private final ReadArchiveLogRequest request;
   private final ClusterClock clock;
   private final BackgroundQueue queue;
+  private long startLagMs;
 
   LogRead(
       SourceCall call, ReadArchiveLogRequest request, ClusterClock clock, BackgroundQueue queue) {
@@ -38,6 +39,8 @@ final class LogRead {
 
   /** Without a majority, the replica still serves the entries that it knows to be committed. */
   void start() {
+    // In this order, a concurrent confirmation cannot pair a wrong time with no lag.
+    startLagMs = clock.getMaxLagMs();
     long startTimeMs = clock.getTimeForLogMs();
     replica.awaitReadIndex(Waiter.of(() -> scheduleRead(startTimeMs), () -> scheduleRead(0)));
   }
@@ -57,8 +60,10 @@ final class LogRead {
     ReadArchiveLogResponse.Builder response =
         ReadArchiveLogResponse.newBuilder()
             .setEnd(LogPoints.fromEnd(end, replica.getState()))
-            .setConfirmedTimeMs(confirmedTimeMs)
+            .setMaxTimeLagMs(Math.max(0, Math.max(startLagMs, clock.getMaxLagMs())))
+            .setConfirmedTimeMs(Math.min(confirmedTimeMs, clock.getTimeMs()))
             .setTimeMs(clock.getTimeMs())
+            .setUptimeMs(clock.getUptime().getTimeMs())
             .setFeatureLevel(replica.getState().getFeatureLevel())
             .setIsLeader(replica.getRaft().isLeader());
     if (end.index() != replica.getAppliedIndex()) {

@@ -56,7 +56,9 @@ public final class ClusterClock {
   private static final int MIN_RETRY_TIME_RATE_PERCENT = 90;
 
   private static final long NEVER = -1;
-  private static final long UNBOUNDED_LAG_MS = Long.MAX_VALUE / 2;
+
+  /** The result of {@link #getMaxLagMs} while no majority of the clocks has been sampled. */
+  public static final long UNBOUNDED_LAG_MS = Long.MAX_VALUE / 2;
 
   /** The offset of a deletion limit that neither the file nor a peer has supplied. */
   static final long UNKNOWN_OFFSET = Long.MIN_VALUE;

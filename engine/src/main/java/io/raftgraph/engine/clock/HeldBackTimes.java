@@ -20,7 +20,7 @@ public final class HeldBackTimes {
   private static final long NO_END = Long.MAX_VALUE;
 
   /** Bounds the time from a jump of the wall clocks until {@link #updatePeriods} sees it. */
-  private static final long MAX_DETECTION_DELAY_MS = 5000;
+  public static final long MAX_DETECTION_DELAY_MS = 5000;
 
   /**
    * No change of the period has a commit time before {@code startMs}, a true time after {@code
@@ -65,6 +65,12 @@ public final class HeldBackTimes {
       }
     }
     return startTimeMs;
+  }
+
+  /** Returns the start of the running period in {@code value}, or 0 if none runs. */
+  public static long getRunningStartMs(@Nullable SystemValue value) {
+    List<Period> periods = decodePeriods(value);
+    return isRunning(periods) ? Math.max(1, periods.getLast().startMs) : 0;
   }
 
   /** Must be called each second on a leader whose clock is confirmed. */

@@ -187,26 +187,6 @@ final class FloorAdvancer {
         _ -> isSearching = false);
   }
 
-  /**
-   * Moves the floor to {@code index} if that expires no change.
-   *
-   * @param sequence the sequence of the first change at or after {@code index}
-   */
-  void skipEntriesWithoutChanges(long index, long sequence) {
-    RetentionFloor current =
-        RetentionFloor.decode(replica.getEvaluator().getSystemValue(SystemKeys.RETENTION_FLOOR));
-    if (sequence == current.sequence()
-        && index > current.index()
-        && index
-            <= Math.min(replica.getAppliedIndex() + 1, getPinnedIndex(clock.getExpiryTimeMs()))) {
-      replica
-          .getEvaluator()
-          .setSystemValue(
-              SystemKeys.RETENTION_FLOOR,
-              new RetentionFloor(index, sequence, current.expiredTimeMs()).encode());
-    }
-  }
-
   private boolean canLogFloor(RetentionFloor floor, long timeMs) {
     return replica.isWritable() && floor.index() <= getPinnedIndex(timeMs) && isWorthLogging(floor);
   }

@@ -90,12 +90,8 @@ public final class RetentionService implements EntryListener {
       servicesByLoop.add(service);
       PropertyNameCleaner.install(loop, replicas.get(loop));
       replicas.get(loop).addListener(service);
-      service.registerLeaderRequest(
-          MessageType.FLOOR_REQUEST,
-          (leader, request) ->
-              leader
-                  .advancer()
-                  .skipEntriesWithoutChanges(request.getIndex(), request.getSequence()));
+      // Followers of release 0.4.0 ask to expire entries early that an archive may need.
+      service.registerLeaderRequest(MessageType.FLOOR_REQUEST, (_, _) -> {});
       service.registerLeaderRequest(
           MessageType.CHECKPOINT_REQUEST,
           (leader, request) -> leader.cleaner().logCheckpoint(request.getIndex()));

@@ -4,17 +4,15 @@ import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.engine.wire.proto.CleanupRequest;
 import io.raftgraph.raft.Configuration;
-import io.raftgraph.storage.segment.LogPosition;
 import io.raftgraph.storage.segment.SegmentLog;
 import io.raftgraph.storage.segment.SegmentRange;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Deletes the segments of one replica that are below the floor, its snapshot and every pin.
  *
- * <p>Replicas seal their segments at different indexes, so each asks the leader for the floor and
+ * <p>Replicas seal their segments at different indexes, so each asks the leader for
  * the checkpoint that it needs. It repeats a request until that has taken effect.
  */
 final class SegmentCleaner {
@@ -31,10 +29,6 @@ final class SegmentCleaner {
   private long blockedSinceNs = Long.MAX_VALUE;
   private long requestedCheckpointIndex;
 
-  /** The floor that follows the segment that ends at {@link #searchedEnd}. */
-  private @Nullable RetentionFloor floorAfterSegment;
-
-  private @Nullable LogPosition searchedEnd;
   private boolean hasExpiredMirrors;
 
   SegmentCleaner(Replica replica) {
@@ -62,9 +56,7 @@ final class SegmentCleaner {
     long oldestEndIndex = ranges.getFirst().end().index();
     long snapshotIndex = replica.getAppliedState().getSnapshotId().index();
     if (oldestEndIndex >= retainedIndex) {
-      if (oldestEndIndex >= floor.index()) {
-        requestFloorAfter(ranges.getFirst().end(), floor);
-      }
+      // An archive needs the entries without changes too, so they age like all others.
       return;
     }
     if (oldestEndIndex <= snapshotIndex) {
@@ -123,27 +115,6 @@ final class SegmentCleaner {
       requestCheckpointIfDue(replica.getAppliedState().getSnapshotId().index() + 1, false);
     } else if (hadExpiredMirrors) {
       blockedSinceNs = Long.MAX_VALUE;
-    }
-  }
-
-  /** The entries after a segment's last change, such as the floor itself, need not age. */
-  private void requestFloorAfter(LogPosition end, RetentionFloor floor) {
-    RetentionFloor next = floorAfterSegment;
-    if (next == null || !end.equals(searchedEnd)) {
-      isBusy = true;
-      FloorAdvancer.searchFloor(
-          replica,
-          position -> position.index() <= end.index(),
-          found -> {
-            isBusy = false;
-            searchedEnd = end;
-            floorAfterSegment = found;
-          },
-          _ -> isBusy = false);
-    } else if (next.sequence() == floor.sequence()) {
-      sendToLeader(
-          MessageType.FLOOR_REQUEST,
-          CleanupRequest.newBuilder().setIndex(next.index()).setSequence(next.sequence()));
     }
   }
 

@@ -35,6 +35,9 @@ final class ArchiveOperator implements NodeCaller {
   /** The group whose log reads fail, or -1. */
   int unreachableShard = -1;
 
+  /** By how much the archiver's wall clock is ahead. */
+  long clockErrorMs;
+
   private final SimulatedCluster cluster;
   private final Archiver.Options options;
   private @Nullable Archiver archiver;
@@ -77,6 +80,7 @@ final class ArchiveOperator implements NodeCaller {
         target,
         TASKS,
         random,
+        () -> cluster.scheduler.getTrueTimeMs() + clockErrorMs,
         options,
         gapCauses::add);
   }

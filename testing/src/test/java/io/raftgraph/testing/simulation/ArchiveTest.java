@@ -122,6 +122,56 @@ class ArchiveTest {
   }
 
   @Test
+  void outageAcrossTheExpiryOfAnIdleShardsLastChangeLeavesNoGap() {
+    try (BlockingCluster cluster = new BlockingCluster(8, Map.of("log.retention.time", "150s"))) {
+      ArchiveOperator operator =
+          new ArchiveOperator(
+              cluster.cluster,
+              new Archiver.Options(Duration.ofDays(1), Duration.ofDays(1), 1 << 30));
+      catchUp(cluster, operator);
+      putRisk(cluster, 1);
+      cluster.runFor(Duration.ofSeconds(140));
+      catchUp(cluster, operator);
+
+      cluster.runFor(Duration.ofSeconds(40));
+      catchUp(cluster, operator);
+
+      assertThat(operator.gapCauses).isEmpty();
+    }
+  }
+
+  @Test
+  void archiveReturnsToTheMajorityOnceAMistakenPlanIsWiped() {
+    try (BlockingCluster cluster = new BlockingCluster(9, Map.of())) {
+      ArchiveOperator operator = new ArchiveOperator(cluster.cluster, OPTIONS);
+      catchUp(cluster, operator);
+      cluster.isolateNode(3);
+      cluster.runFor(Duration.ofSeconds(10));
+      cluster.forceLeader(3);
+      operator.stopArchiver(false);
+      catchUp(cluster, operator);
+      catchUp(cluster, operator);
+      long abandonedTimeMs = RestorePoint.findLatest(Archive.open(operator.store)).timeMs();
+
+      // While the plan's member is only down, it may still have the history that counts.
+      cluster.crashNode(3, Duration.ofHours(1));
+      for (int round = 0; round < 5; round++) {
+        operator.runSteps();
+      }
+      assertThat(operator.gapCauses).hasSize(1);
+      cluster.healNetwork();
+      ScriptedShard.wipeNode(cluster.cluster, cluster.cluster.getMachine(3));
+      catchUp(cluster, operator);
+
+      assertThat(operator.gapCauses).hasSize(2);
+      Archive archive = Archive.open(operator.store);
+      assertThat(RestorePoint.findLatest(archive).chain().chain().getPlanId()).isZero();
+      assertThatThrownBy(() -> RestorePoint.findAt(archive, abandonedTimeMs))
+          .hasMessageContaining("cannot restore");
+    }
+  }
+
+  @Test
   void rebuildStartsANewChainThatRestoresInALaterEpoch() {
     try (BlockingCluster cluster = new BlockingCluster(3, Map.of())) {
       ArchiveOperator operator = new ArchiveOperator(cluster.cluster, OPTIONS);

@@ -1,5 +1,7 @@
 package io.raftgraph.bulk.archive.backup;
 
+import java.util.function.LongSupplier;
+import io.raftgraph.bulk.archive.RepeatedTimes;
 import static java.util.Objects.requireNonNull;
 
 import io.raftgraph.bulk.BulkException;
@@ -27,7 +29,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The steps of a continuous backup. It has no thread and no clock: the caller repeats each step,
+ * The steps of a continuous backup. It has no thread and no timer: the caller repeats each step,
  * and may run different steps concurrently. All its state is in the archive, so it may be killed at
  * any point. A {@link BulkException} is final; a step may be repeated after any other exception.
  */
@@ -47,6 +49,7 @@ public final class Archiver {
   private final ArchiveWriter writer;
   private final TaskRunner tasks;
   private final RandomGenerator random;
+  private final LongSupplier wallClockMs;
   private final Options options;
   private final Consumer<String> onGap;
   private final SnapshotCopier snapshots;
@@ -70,14 +73,16 @@ public final class Archiver {
       ObjectStore store,
       TaskRunner tasks,
       RandomGenerator random,
+      LongSupplier wallClockMs,
       Options options,
       Consumer<String> onGap) {
     this.tasks = tasks;
     this.random = random;
+    this.wallClockMs = wallClockMs;
     this.options = options;
     this.onGap = onGap;
     sources = new ClusterSources(caller, tasks, addresses);
-    sources.refreshMap();
+    sources.refreshMap(0);
     writer = new ArchiveWriter(store, sources.getMap());
     snapshots = new SnapshotCopier(sources, writer, tasks, options);
   }
@@ -108,11 +113,7 @@ public final class Archiver {
     try {
       LogFollower current = follower != null ? follower : openChain();
       follower = current;
-      ClusterMap map = sources.getMap();
-      if (RecoveryPlans.getPlanId(map) != current.getChain().getPlanId()
-          && map.getRecoveryPlansCount() >= current.getChain().getPlanCount()) {
-        throw new LogFollower.GapException("admin force-leader has replaced a history");
-      }
+      checkPlan(current.getChain());
       LogFollower.Round round = current.runRound();
       if (round.failure() != null) {
         throw round.failure();
@@ -129,11 +130,39 @@ public final class Archiver {
     }
   }
 
+  /** Throws unless the cluster runs the recovery plan of {@code chain}. */
+  private void checkPlan(Chain chain) {
+    List<Long> planIds = RecoveryPlans.listPlanIds(sources.getMap());
+    if (planIds.getLast() == chain.getPlanId()) {
+      return;
+    }
+    if (planIds.contains(chain.getPlanId())) {
+      throw new LogFollower.GapException("admin force-leader has replaced a history");
+    }
+    if (sources.isPlanAbandoned(chain)) {
+      throw new LogFollower.GapException(
+          "the cluster has given up the history of an admin force-leader");
+    }
+    throw new RaftGraphException(
+        ErrorCode.UNAVAILABLE,
+        "the archive follows the admin force-leader of the nodes %s, which the answering nodes do not run; start those nodes, with empty data directories if that command was a mistake"
+            .formatted(chain.getPlanMembersList()));
+  }
+
+  /** Returns the times that a restore refuses, as far as this archiver has read them. */
+  public List<Increment.Period> listUncertainPeriods() {
+    LogFollower current = follower;
+    return current == null
+        ? List.of()
+        : RepeatedTimes.readAllPeriods(current.getLastIncrement()).listPeriods();
+  }
+
   /** Fetches the cluster map after a failure. A node that does not answer delays only this step. */
   public void refreshMap() {
     if (needsMap) {
       needsMap = false;
-      sources.refreshMap();
+      List<Chain> chains = writer.getArchive().manifest().getChainsList();
+      sources.refreshMap(chains.isEmpty() ? 0 : chains.getLast().getPlanId());
     }
   }
 
@@ -159,23 +188,25 @@ public final class Archiver {
   private LogFollower openChain() {
     List<ChainReader> chains = writer.confirmManifest().listChains();
     if (chains.isEmpty()) {
-      startChain(1);
+      startChain(1, Increment.getDefaultInstance());
     } else if (gapCause != null) {
       // The head names only the end of the last chain.
       ChainReader ended = chains.getLast();
-      long lastNumber = writer.adoptLastIncrement(ended).getNumber();
-      writer.updateChain(ended.chain().getId(), chain -> chain.setMinLastIncrement(lastNumber));
-      startChain(ended.chain().getNumber() + 1);
+      Increment end = writer.adoptLastIncrement(ended);
+      writer.updateChain(ended.chain().getId(), chain -> chain.setMinLastIncrement(end.getNumber()));
+      startChain(ended.chain().getNumber() + 1, end);
     }
     ChainReader last = writer.confirmManifest().listChains().getLast();
-    return new LogFollower(sources, writer, tasks, last.chain(), writer.adoptLastIncrement(last));
+    return new LogFollower(sources, writer, tasks, wallClockMs, last.chain(), writer.adoptLastIncrement(last));
   }
 
   /**
    * Starts at the present ends of the logs. They are no consistent cut, but what they depend on has
    * committed, and so precedes the first confirmation of each group.
+   *
+   * @param previous the end of the previous chain, or the default instance
    */
-  private void startChain(int number) {
+  private void startChain(int number, Increment previous) {
     ClusterMap map = sources.getMap();
     Chain.Builder chain =
         Chain.newBuilder()
@@ -183,40 +214,63 @@ public final class Archiver {
             .setId(random.nextLong() | 1)
             .setPlanId(RecoveryPlans.getPlanId(map))
             .setPlanCount(map.getRecoveryPlansCount())
+            .addAllPlanMembers(RecoveryPlans.getPlan(map).getMembersList())
             .setGapCause(Objects.requireNonNullElse(gapCause, ""));
-    List<ReadArchiveLogResponse> responses =
+    List<ArchiveClock.Sample> samples =
         tasks.mapItems(
             IntStream.rangeClosed(0, map.getShardsCount()).boxed().toList(),
             MAX_CONCURRENT_READS,
             shard -> readEnd(sources.createSource(chain.build(), shard)));
-    Increment.Builder first = Increment.newBuilder().setChainId(chain.getId());
-    for (ReadArchiveLogResponse response : responses) {
+    Increment.Builder first =
+        previous.toBuilder()
+            .setChainId(chain.getId())
+            .clearNumber()
+            .clearCompleteTimeMs()
+            .clearLatestTimeMs()
+            .clearFeatureLevel()
+            .clearRanges();
+    ArchiveClock clock = new ArchiveClock(previous.getClock());
+    for (ArchiveClock.Sample sample : samples) {
+      ReadArchiveLogResponse response = sample.response();
       first
-          .setLatestTimeMs(Math.max(first.getLatestTimeMs(), response.getTimeMs()))
+          .setLatestTimeMs(Math.max(first.getLatestTimeMs(), clock.readTimes(sample).maxTimeMs()))
           .setFeatureLevel(Math.max(first.getFeatureLevel(), response.getFeatureLevel()))
           .addRangesBuilder()
           .setEnd(response.getEnd());
     }
+    if (RepeatedTimes.isBackwardStep(ChainReader.getTimeMs(previous), first.getLatestTimeMs())) {
+      RepeatedTimes times = new RepeatedTimes(previous);
+      times.addPeriod(ChainReader.getTimeMs(previous), first.getLatestTimeMs());
+      first.clearRepeatedPeriods().addAllRepeatedPeriods(times.listPeriods());
+    }
     writer.writeIncrement(chain.setStartTimeMs(first.getLatestTimeMs()).build(), first.build());
     // After a failure, the next attempt confirms this manifest, or finds the gap again.
     gapCause = null;
-    writer.updateManifest(manifest -> manifest.addChains(chain));
+    List<Long> planIds = RecoveryPlans.listPlanIds(map);
+    writer.updateManifest(
+        manifest -> {
+          manifest
+              .getChainsBuilderList()
+              .forEach(earlier -> earlier.setIsAbandoned(!planIds.contains(earlier.getPlanId())));
+          manifest.addChains(chain);
+        });
   }
 
   /** A confirmed end follows any rebuild of the group, whose entries have no causal order. */
-  private ReadArchiveLogResponse readEnd(ArchiveSource source) {
+  private ArchiveClock.Sample readEnd(ArchiveSource source) {
     RaftGraphException failure =
         new RaftGraphException(
             ErrorCode.NO_QUORUM, "shard " + source.getShard() + " has no majority");
     for (String address : sources.listAddresses(source.getShard())) {
       try {
-        ReadArchiveLogResponse response =
-            sources.callNode(
-                address,
-                ArchiveServiceGrpc.getReadArchiveLogMethod(),
-                ReadArchiveLogRequest.newBuilder().setSource(source).build());
+        ReadArchiveLogRequest request = ReadArchiveLogRequest.newBuilder().setSource(source).build();
+        ArchiveClock.Sample sample =
+            ArchiveClock.Sample.measureCall(
+                wallClockMs,
+                () -> sources.callNode(address, ArchiveServiceGrpc.getReadArchiveLogMethod(), request));
+        ReadArchiveLogResponse response = sample.response();
         if (response.getConfirmedTimeMs() > 0 && response.getEnd().getIndex() > 0) {
-          return response;
+          return sample;
         }
       } catch (RaftGraphException e) {
         failure = e;

@@ -1,5 +1,7 @@
 package io.raftgraph.bulk.archive.backup;
 
+import io.raftgraph.engine.runtime.RecoveryPlans;
+import java.util.concurrent.ConcurrentSkipListMap;
 import static java.util.Objects.requireNonNull;
 
 import io.grpc.MethodDescriptor;
@@ -40,6 +42,9 @@ final class ClusterSources {
 
   private volatile ClusterMap map = ClusterMap.getDefaultInstance();
 
+  /** The answers from which {@link #map} was chosen. */
+  private volatile Map<String, ClusterMap> mapsByAddress = Map.of();
+
   ClusterSources(NodeCaller caller, TaskRunner tasks, List<String> seedAddresses) {
     this.caller = caller;
     this.tasks = tasks;
@@ -50,8 +55,11 @@ final class ClusterSources {
     return map;
   }
 
-  /** Adopts the newest map of the known nodes, or throws if none of the cluster answers. */
-  void refreshMap() {
+  /**
+   * Adopts the newest map of the known nodes, or throws if none of the cluster answers. It prefers
+   * the maps that have the recovery plan {@code planId}.
+   */
+  void refreshMap(long planId) {
     List<String> addresses =
         Stream.concat(
                 seedAddresses.stream(), map.getNodesList().stream().map(NodeInfo::getGrpcAddress))
@@ -60,16 +68,39 @@ final class ClusterSources {
     AtomicReference<RaftGraphException> failure =
         new AtomicReference<>(
             new RaftGraphException(ErrorCode.UNAVAILABLE, "no node of the cluster answers"));
+    Map<String, ClusterMap> answers = new ConcurrentSkipListMap<>();
+    tasks.runForEach(
+        addresses,
+        MAX_CONCURRENT_CALLS,
+        address ->
+            fetchMap(address, failure)
+                .filter(other -> map.getNodesCount() == 0 || other.getClusterId() == map.getClusterId())
+                .ifPresent(other -> answers.put(address, other)));
     map =
-        tasks
-            .mapItems(addresses, MAX_CONCURRENT_CALLS, address -> fetchMap(address, failure))
-            .stream()
-            .flatMap(Optional::stream)
-            .filter(other -> map.getNodesCount() == 0 || other.getClusterId() == map.getClusterId())
+        addresses.stream()
+            .flatMap(address -> Stream.ofNullable(answers.get(address)))
             .max(
-                Comparator.comparingInt(ClusterMap::getRecoveryPlansCount)
+                Comparator.comparing((ClusterMap other) -> hasPlan(other, planId))
+                    .thenComparingInt(ClusterMap::getRecoveryPlansCount)
                     .thenComparingLong(ClusterMap::getVersion))
             .orElseThrow(() -> requireNonNull(failure.get()));
+    mapsByAddress = answers;
+  }
+
+  /**
+   * Returns whether each member of the plan of {@code chain} has left the cluster or runs without that
+   * plan. While one is only unreachable, the nodes that answer may be those that it replaced.
+   */
+  boolean isPlanAbandoned(Chain chain) {
+    Map<String, ClusterMap> answers = mapsByAddress;
+    return answers.values().stream().noneMatch(other -> hasPlan(other, chain.getPlanId()))
+        && map.getNodesList().stream()
+            .filter(node -> chain.getPlanMembersList().contains(node.getId()))
+            .allMatch(node -> answers.containsKey(node.getGrpcAddress()));
+  }
+
+  private static boolean hasPlan(ClusterMap map, long planId) {
+    return RecoveryPlans.listPlanIds(map).contains(planId);
   }
 
   private Optional<ClusterMap> fetchMap(

@@ -1,5 +1,7 @@
 package io.raftgraph.bulk.archive.backup;
 
+import java.util.function.LongSupplier;
+import io.raftgraph.protocol.v1.LogPoint;
 import io.raftgraph.bulk.BulkException;
 import io.raftgraph.bulk.archive.ChainReader;
 import io.raftgraph.bulk.archive.CutBuilder;
@@ -51,7 +53,6 @@ final class LogFollower {
     final Set<String> failedAddresses = new HashSet<>();
 
     long completeTimeMs;
-    long lastLoggedTimeMs;
     boolean hasConfirmedCut;
     long lastReadRound;
 
@@ -62,7 +63,7 @@ final class LogFollower {
   private record Result(
       int shard,
       String address,
-      @Nullable ReadArchiveLogResponse response,
+      ArchiveClock.@Nullable Sample sample,
       @Nullable RaftGraphException failure) {}
 
   /**
@@ -79,7 +80,9 @@ final class LogFollower {
   private final Chain chain;
   private final CutBuilder cut;
   private final List<Group> groups;
-  private final RepeatedTimes repeatedTimes;
+  private final LongSupplier wallClockMs;
+  private final ArchiveClock clock;
+  private final UncertainPeriods periods;
 
   private volatile Increment lastIncrement;
   private @Nullable Increment unconfirmedIncrement;
@@ -88,7 +91,8 @@ final class LogFollower {
   private long roundCount;
 
   LogFollower(
-      ClusterSources sources, ArchiveWriter writer, TaskRunner tasks, Chain chain, Increment last) {
+      ClusterSources sources, ArchiveWriter writer, TaskRunner tasks, LongSupplier wallClockMs, Chain chain, Increment last) {
+    this.wallClockMs = wallClockMs;
     this.sources = sources;
     this.writer = writer;
     this.tasks = tasks;
@@ -97,13 +101,9 @@ final class LogFollower {
     featureLevel = last.getFeatureLevel();
     cut = new CutBuilder(ChainReader.listEnds(last));
     groups = Stream.generate(Group::new).limit(last.getRangesCount()).toList();
-    repeatedTimes = new RepeatedTimes(last);
-    for (int shard = 0; shard < groups.size(); shard++) {
-      groups.get(shard).completeTimeMs = last.getCompleteTimeMs();
-      // The log's highest time may be a wrong one from before the chain.
-      groups.get(shard).lastLoggedTimeMs =
-          Math.min(cut.getCut(shard).getTimeMs(), ChainReader.getTimeMs(last));
-    }
+    clock = new ArchiveClock(last.getClock());
+    periods = new UncertainPeriods(last);
+    groups.forEach(group -> group.completeTimeMs = last.getCompleteTimeMs());
   }
 
   Chain getChain() {
@@ -142,10 +142,16 @@ final class LogFollower {
     RaftGraphException failure = null;
     long readTimeMs = 0;
     for (Result result : results) {
-      if (result.response() != null) {
-        addResponse(result.shard(), result.response());
-        hasBacklog |= cut.getEnd(result.shard()).getIndex() < result.response().getEnd().getIndex();
-        readTimeMs = Math.max(readTimeMs, result.response().getTimeMs());
+      ArchiveClock.Sample sample = result.sample();
+      if (sample != null) {
+        clock.detectStep(sample, getCompleteTimeMs()).ifPresent(periods::openPeriod);
+        ArchiveClock.Reading reading = clock.readTimes(sample);
+        hasBacklog |= addResponse(result.shard(), sample.response(), reading);
+        readTimeMs = Math.max(readTimeMs, reading.maxTimeMs());
+        if (!reading.isReliable()) {
+          // Only a reliable time may take the archive's time back.
+          readTimeMs = Math.max(readTimeMs, ChainReader.getTimeMs(lastIncrement));
+        }
       } else if (result.failure() != null) {
         failure = result.failure();
         recordFailure(result.shard(), result.address(), failure);
@@ -167,41 +173,44 @@ final class LogFollower {
     }
     groups.get(shard).lastReadRound = roundCount;
     try {
-      ReadArchiveLogResponse response =
-          sources.callNode(
-              address,
-              ArchiveServiceGrpc.getReadArchiveLogMethod(),
-              ReadArchiveLogRequest.newBuilder()
-                  .setSource(sources.createSource(chain, shard))
-                  .setAfter(cut.getEnd(shard))
-                  .build());
-      readBytes.addAndGet(response.getRecords().size());
-      return new Result(shard, address, response, null);
+      ReadArchiveLogRequest request =
+          ReadArchiveLogRequest.newBuilder()
+              .setSource(sources.createSource(chain, shard))
+              .setAfter(cut.getEnd(shard))
+              .build();
+      ArchiveClock.Sample sample =
+          ArchiveClock.Sample.measureCall(
+              wallClockMs,
+              () -> sources.callNode(address, ArchiveServiceGrpc.getReadArchiveLogMethod(), request));
+      readBytes.addAndGet(sample.response().getRecords().size());
+      return new Result(shard, address, sample, null);
     } catch (RaftGraphException e) {
       return new Result(shard, address, null, e);
     }
   }
 
-  private void addResponse(int shard, ReadArchiveLogResponse response) {
+  /** Returns a time that precedes the commit of every entry after the last increment. */
+  private long getCompleteTimeMs() {
+    long timeMs = lastIncrement.getCompleteTimeMs();
+    return timeMs > 0 ? timeMs : chain.getStartTimeMs();
+  }
+
+  /** Returns whether the replica has further entries. */
+  private boolean addResponse(int shard, ReadArchiveLogResponse response, ArchiveClock.Reading reading) {
     Group group = groups.get(shard);
     try {
-      for (long timeMs : cut.addRecords(shard, response.getRecords()).toArray()) {
-        if (RepeatedTimes.isBackwardStep(group.lastLoggedTimeMs, timeMs)) {
-          // The step was at any time since the group was last complete.
-          repeatedTimes.addPeriod(
-              group.lastLoggedTimeMs,
-              timeMs,
-              group.completeTimeMs > 0 ? group.completeTimeMs : chain.getStartTimeMs(),
-              response.getTimeMs());
-        }
-        group.lastLoggedTimeMs = timeMs;
-      }
+      periods.checkEntries(shard, cut.addRecords(shard, response.getRecords()), reading, getCompleteTimeMs());
     } catch (CorruptFileException e) {
       throw new GapException("the log of shard " + shard + " was replaced: " + e.getMessage());
     } catch (MalformedDataException e) {
       throw new BulkException(
           "shard %d has an entry of a later release; upgrade this command: %s"
               .formatted(shard, e.getMessage()));
+    }
+    LogPoint end = cut.getEnd(shard);
+    boolean hasBacklog = end.getIndex() < response.getEnd().getIndex();
+    if (reading.isReliable()) {
+      periods.closePeriod(shard, reading.maxTimeMs(), hasBacklog && end.getHeldBackSinceMs() != 0);
     }
     featureLevel = Math.max(featureLevel, response.getFeatureLevel());
     boolean isConfirmed = response.getConfirmedTimeMs() > 0;
@@ -210,13 +219,18 @@ final class LogFollower {
       if (!group.confirmations.isEmpty() && group.confirmations.getLast().index() >= index) {
         index = group.confirmations.removeLast().index();
       }
-      group.confirmations.add(new Confirmation(index, response.getConfirmedTimeMs()));
+      long timeMs =
+          reading.isReliable()
+              ? reading.confirmedTimeMs()
+              : Math.max(reading.confirmedTimeMs(), group.completeTimeMs);
+      group.confirmations.add(new Confirmation(index, timeMs));
     }
     group.failedAddresses.clear();
     group.gapCause = null;
     if (!isConfirmed || response.getIsLeader()) {
       sources.chooseNextReplica(shard);
     }
+    return hasBacklog;
   }
 
   /**
@@ -237,10 +251,6 @@ final class LogFollower {
 
   /** {@code readTimeMs} bounds the time of an entry whose leader's clock was ahead. */
   private void prepareIncrement(long readTimeMs) {
-    long previousTimeMs = ChainReader.getTimeMs(lastIncrement);
-    if (RepeatedTimes.isBackwardStep(previousTimeMs, readTimeMs)) {
-      repeatedTimes.addPeriod(previousTimeMs, readTimeMs);
-    }
     long latestTimeMs = cut.advanceCut(Long.MAX_VALUE);
     long completeTimeMs = Long.MAX_VALUE;
     for (int shard = 0; shard < groups.size(); shard++) {
@@ -252,20 +262,33 @@ final class LogFollower {
       }
       completeTimeMs = Math.min(completeTimeMs, group.completeTimeMs);
     }
-    List<Increment.Range> ranges = cut.takeRanges();
+    long previousTimeMs = ChainReader.getTimeMs(lastIncrement);
+    if (RepeatedTimes.isBackwardStep(previousTimeMs, readTimeMs)) {
+      periods.addPeriod(previousTimeMs, readTimeMs);
+    }
+    if (RepeatedTimes.isBackwardStep(lastIncrement.getCompleteTimeMs(), completeTimeMs)) {
+      periods.addPeriod(previousTimeMs, completeTimeMs);
+    }
+    if (latestTimeMs > 0) {
+      // Whatever their logged times are, the new entries do not belong to an earlier state.
+      latestTimeMs = Math.max(latestTimeMs, lastIncrement.getCompleteTimeMs());
+    }
+    Increment.Builder next =
+        Increment.newBuilder()
+            .setChainId(chain.getId())
+            .setNumber(lastIncrement.getNumber() + 1)
+            .setCompleteTimeMs(completeTimeMs)
+            .setLatestTimeMs(
+                Math.min(readTimeMs, Math.max(latestTimeMs, lastIncrement.getLatestTimeMs())))
+            .setFeatureLevel(featureLevel)
+            .addAllRanges(cut.takeRanges())
+            .setClock(clock.getState());
+    periods.storePeriods(next);
     if (completeTimeMs != lastIncrement.getCompleteTimeMs()
-        || ranges.stream().anyMatch(range -> !range.getRecords().isEmpty())) {
-      unconfirmedIncrement =
-          Increment.newBuilder()
-              .setChainId(chain.getId())
-              .setNumber(lastIncrement.getNumber() + 1)
-              .setCompleteTimeMs(completeTimeMs)
-              .setLatestTimeMs(
-                  Math.min(readTimeMs, Math.max(latestTimeMs, lastIncrement.getLatestTimeMs())))
-              .setFeatureLevel(featureLevel)
-              .addAllRanges(ranges)
-              .addAllRepeatedPeriods(repeatedTimes.listPeriods())
-              .build();
+        || next.getRangesList().stream().anyMatch(range -> !range.getRecords().isEmpty())
+        || next.getOpenPeriodStartMs() != lastIncrement.getOpenPeriodStartMs()
+        || !next.getRepeatedPeriodsList().equals(lastIncrement.getRepeatedPeriodsList())) {
+      unconfirmedIncrement = next.build();
     }
   }
 

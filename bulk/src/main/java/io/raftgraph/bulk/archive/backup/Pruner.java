@@ -40,7 +40,7 @@ final class Pruner {
       } else if (isRestorable) {
         trimChain(chain, last, horizonMs);
       }
-      hasLaterRestorable |= isRestorable;
+      hasLaterRestorable |= isRestorable && !chain.chain().getIsAbandoned();
       isLast = false;
     }
     deleteUnlistedObjects(writer.confirmManifest());

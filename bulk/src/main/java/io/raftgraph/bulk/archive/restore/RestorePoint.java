@@ -37,11 +37,11 @@ public record RestorePoint(ChainReader chain, Increment last, List<LogPoint> end
     }
   }
 
-  /** Returns the range of {@code chain}, unless it has no restorable increment yet. */
+  /** Returns the range of {@code chain}, unless it is abandoned or has no restorable increment yet. */
   public static Optional<TimeRange> findRange(ChainReader chain) {
     return chain
         .searchLast(chain.findLastPresentNumber(), _ -> true)
-        .filter(chain::isRestorable)
+        .filter(last -> chain.isRestorable(last) && !chain.chain().getIsAbandoned())
         .map(last -> new TimeRange(chain, last, chain.findFirstRestorable(last).getLatestTimeMs()));
   }
 
@@ -49,7 +49,7 @@ public record RestorePoint(ChainReader chain, Increment last, List<LogPoint> end
   public static RestorePoint findLatest(Archive archive) {
     for (ChainReader chain : archive.listChains().reversed()) {
       Increment last = chain.readLastIncrement();
-      if (chain.isRestorable(last)) {
+      if (chain.isRestorable(last) && !chain.chain().getIsAbandoned()) {
         return fromIncrement(chain, last);
       }
     }
@@ -83,14 +83,11 @@ public record RestorePoint(ChainReader chain, Increment last, List<LogPoint> end
   }
 
   private static void requireUniqueTime(Increment last, long timeMs) {
-    Increment.Period period = new RepeatedTimes(last).findPeriod(timeMs).orElse(null);
+    Increment.Period period = RepeatedTimes.readAllPeriods(last).findPeriod(timeMs).orElse(null);
     if (period != null) {
       throw new BulkException(
-          "the archive cannot restore %s: cluster time went back, and has passed the times from %s to %s twice; choose an earlier or a later time, or omit --until"
-              .formatted(
-                  Instant.ofEpochMilli(timeMs),
-                  Instant.ofEpochMilli(period.getStartMs()),
-                  Instant.ofEpochMilli(period.getEndMs())));
+          "the archive cannot restore %s: cluster time went back, or was wrong or unconfirmed, so the times %s are uncertain; choose another time, or omit --until"
+              .formatted(Instant.ofEpochMilli(timeMs), RepeatedTimes.describePeriod(period)));
     }
   }
 
