@@ -1,5 +1,6 @@
 package io.raftgraph.server;
 
+import io.raftgraph.protocol.v1.ClusterMap;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.netty.channel.EventLoop;
 import io.raftgraph.engine.Engine;
@@ -188,7 +189,13 @@ final class EngineStarter {
   }
 
   private void initialize(InitRequest request, RequestContext context) {
-    protocol.acceptInit(request);
+    ClusterMap map = request.getClusterMap();
+    if (decision.isDone()) {
+      protocol.acceptInit(request);
+    } else {
+      restoreArea.beginFounding(
+          map.getRestoreEpoch() == 0 ? 0 : map.getClusterId(), () -> protocol.acceptInit(request));
+    }
     serving.thenRunAsync(
         () -> context.respond(InitResponse.getDefaultInstance()),
         ServerLoop.getCurrent().getIoLoop());

@@ -67,6 +67,10 @@ public final class ArchiveFormat {
     return getSnapshotDirectory(chain) + "/" + getSnapshotName(snapshot);
   }
 
+  public static boolean isSnapshotKey(String key) {
+    return key.matches(CHAINS + "/\\d{15}-\\p{XDigit}{16}/snapshots/[^/]+");
+  }
+
   /**
    * The names of one shard's snapshots sort by index. With the hash, a second writer cannot replace
    * a listed snapshot with another replica's file.

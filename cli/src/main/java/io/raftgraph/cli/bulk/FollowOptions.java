@@ -1,5 +1,6 @@
 package io.raftgraph.cli.bulk;
 
+import java.util.function.Supplier;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import io.raftgraph.bulk.archive.RepeatedTimes;
@@ -71,16 +72,19 @@ final class FollowOptions {
     try (ObjectStore store = location.createStore();
         NodeClient client = connection.createBuilder().createNodeClient();
         RepeatedSteps steps = new RepeatedSteps(output)) {
+      Supplier<Archiver> openArchiver =
+          () ->
+              new Archiver(
+                  client::callNode,
+                  connection.getAddresses(),
+                  store,
+                  steps.getTasks(),
+                  new SecureRandom(),
+                  System::currentTimeMillis,
+                  new Archiver.Options(retention, snapshotInterval, MIN_LOG_BYTES),
+                  cause -> printGapAlert(cause, output));
       Archiver archiver =
-          new Archiver(
-              client::callNode,
-              connection.getAddresses(),
-              store,
-              steps.getTasks(),
-              new SecureRandom(),
-              System::currentTimeMillis,
-              new Archiver.Options(retention, snapshotInterval, MIN_LOG_BYTES),
-              cause -> printGapAlert(cause, output));
+          isFollowing ? steps.retryStep("opening the archive", openArchiver) : openArchiver.get();
       steps.repeatWhileBehind("reading the logs", interval, archiver::copyLogs);
       steps.repeatStep("fetching the cluster map", POLL_INTERVAL, archiver::refreshMap);
       steps.repeatStep("copying snapshots", POLL_INTERVAL, archiver::copySnapshots);

@@ -1,5 +1,6 @@
 package io.raftgraph.cli.bulk;
 
+import java.util.function.Supplier;
 import io.raftgraph.bulk.archive.TaskRunner;
 import io.raftgraph.cli.common.OutputOptions;
 import io.raftgraph.protocol.Errors;
@@ -61,6 +62,29 @@ final class RepeatedSteps implements AutoCloseable {
         });
   }
 
+  /** Blocks until {@code step} has succeeded once, while its nodes are unavailable. */
+  <T> T retryStep(String activity, Supplier<T> step) throws InterruptedException {
+    for (long nextWarningNs = System.nanoTime(); ; TimeUnit.NANOSECONDS.sleep(RETRY_DELAY_NS)) {
+      try {
+        return step.get();
+      } catch (RaftGraphException e) {
+        if (!isTransient(e.getCode())) {
+          throw e;
+        }
+        nextWarningNs = printRetryWarning(activity, e, nextWarningNs);
+      }
+    }
+  }
+
+  /** Prints unless {@code dueNs} is in the future, and returns when the next warning is due. */
+  private long printRetryWarning(String activity, RuntimeException failure, long dueNs) {
+    if (System.nanoTime() - dueNs < 0 || completion.isDone()) {
+      return dueNs;
+    }
+    printWarning(activity + " failed, and is retried: " + failure.getMessage());
+    return System.nanoTime() + WARNING_INTERVAL_NS;
+  }
+
   private void runSteps(String activity, long intervalNs, BooleanSupplier step)
       throws InterruptedException {
     long nextWarningNs = System.nanoTime();
@@ -74,10 +98,7 @@ final class RepeatedSteps implements AutoCloseable {
         if (e instanceof RaftGraphException refusal && !isTransient(refusal.getCode())) {
           throw e;
         }
-        if (System.nanoTime() - nextWarningNs >= 0 && !completion.isDone()) {
-          nextWarningNs = System.nanoTime() + WARNING_INTERVAL_NS;
-          printWarning(activity + " failed, and is retried: " + e.getMessage());
-        }
+        nextWarningNs = printRetryWarning(activity, e, nextWarningNs);
         nextStartNs = System.nanoTime() + RETRY_DELAY_NS;
       }
       TimeUnit.NANOSECONDS.sleep(nextStartNs - System.nanoTime());

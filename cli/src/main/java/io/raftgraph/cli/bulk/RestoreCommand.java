@@ -1,5 +1,10 @@
 package io.raftgraph.cli.bulk;
 
+import java.util.Comparator;
+import io.raftgraph.bulk.archive.restore.Promotions;
+import io.raftgraph.protocol.v1.DescribeRestoreRequest;
+import io.raftgraph.protocol.v1.DescribeRestoreResponse;
+import io.raftgraph.protocol.v1.NodeServiceGrpc;
 import io.raftgraph.bulk.archive.Archive;
 import io.raftgraph.bulk.archive.restore.RestorePoint;
 import io.raftgraph.bulk.archive.restore.Restorer;
@@ -48,6 +53,11 @@ import picocli.CommandLine.Option;
 public final class RestoreCommand implements Callable<Integer> {
   /** A node syncs a whole snapshot, or reads all its logs, in one call. */
   private static final Duration MIN_CALL_TIMEOUT = Duration.ofMinutes(10);
+
+  /** A promotion watches an archive for this time, unless its end is older than the next constant. */
+  private static final Duration PRIMARY_CHECK_DURATION = Duration.ofSeconds(2);
+
+  private static final Duration MAX_ACTIVE_LAG = Duration.ofSeconds(10);
 
   private static final Duration LOG_POLL_INTERVAL = Duration.ofMillis(100);
   private static final Duration SNAPSHOT_POLL_INTERVAL = Duration.ofSeconds(5);
@@ -125,23 +135,37 @@ public final class RestoreCommand implements Callable<Integer> {
       // A standby may follow a copy that is in progress.
       Archive archive = isFollowing ? Archive.open(store) : until.openArchive(store);
       RestorePoint point = until.findPoint(archive);
+      int shardCount = archive.manifest().getShardCount();
       int count = Objects.requireNonNullElse(replicaCount, archive.manifest().getReplicaCount());
       List<String> addresses = connection.getAddresses();
       List<DescribeNodeResponse> descriptions =
-          ClusterInitializer.describeNodes(connection.createBuilder(), addresses, count);
-      descriptions.forEach(description -> checkNode(description, point));
+          ClusterInitializer.describeNodes(connection.createBuilder(), addresses, 1);
+      checkNodes(descriptions, point);
       List<NodeInfo> nodes = descriptions.stream().map(DescribeNodeResponse::getNode).toList();
+      List<NodeInfo> members =
+          isPromotion
+              ? Promotions.selectNodes(nodes, fetchStandbyNodes(client, steps), shardCount, count)
+              : nodes;
+      ClusterInitializer.requireNodeCount(members.size(), count);
       SecureRandom random = new SecureRandom();
       Restorer restorer =
           new Restorer(
               client::callNode,
-              Restorer.createMap(nodes, archive.manifest().getShardCount(), count, random),
-              node -> addresses.get(nodes.indexOf(node)),
+              Restorer.createMap(members, shardCount, count, random),
+              node -> nodes.contains(node) ? addresses.get(nodes.indexOf(node)) : null,
               steps.getTasks(),
               random);
       if (isFollowing) {
         followArchive(new Standby(store, restorer), steps);
         return;
+      }
+      if (isPromotion && until.timeMs == null) {
+        requireStoppedPrimary(store);
+        // Until it is fenced, the standby may pass any point of an archive that still grows.
+        restorer.beginSessions(archive, point, Restorer.Mode.PROMOTION);
+        archive = Archive.openComplete(store);
+        point = RestorePoint.findLatest(archive);
+        checkNodes(descriptions, point);
       }
       ClusterMap staged =
           restorer.restoreFiles(
@@ -159,6 +183,38 @@ public final class RestoreCommand implements Callable<Integer> {
                       time,
                       isPromotion ? " Its TTLs are suspended; see 'raftgraph status'." : ""));
     }
+  }
+
+  private List<NodeInfo> fetchStandbyNodes(NodeClient client, RepeatedSteps steps) {
+    List<String> addresses = connection.getAddresses();
+    return steps
+        .getTasks()
+        .mapItems(
+            addresses,
+            addresses.size(),
+            address ->
+                client.callNode(
+                    address,
+                    NodeServiceGrpc.getDescribeRestoreMethod(),
+                    DescribeRestoreRequest.getDefaultInstance()))
+        .stream()
+        .max(Comparator.comparingLong(DescribeRestoreResponse::getRunNumber))
+        .orElseThrow()
+        .getNodesList();
+  }
+
+  private static void requireStoppedPrimary(ObjectStore store) throws InterruptedException {
+    RestorePoint earlier = RestorePoint.findLatest(Archive.open(store));
+    long startTimeMs = System.currentTimeMillis();
+    if (startTimeMs - earlier.timeMs() < MAX_ACTIVE_LAG.toMillis()) {
+      Thread.sleep(PRIMARY_CHECK_DURATION);
+      Promotions.requireStoppedPrimary(
+          earlier, RestorePoint.findLatest(Archive.open(store)), startTimeMs);
+    }
+  }
+
+  private static void checkNodes(List<DescribeNodeResponse> nodes, RestorePoint point) {
+    nodes.forEach(node -> checkNode(node, point));
   }
 
   private static void checkNode(DescribeNodeResponse node, RestorePoint point) {

@@ -63,12 +63,16 @@ public final class ClusterInitializer {
       throw new CommandException(
           "the nodes must have the same cluster.name, but have " + clusterNames);
     }
-    if (replicaCount > nodes.size()) {
+    requireNodeCount(nodes.size(), replicaCount);
+    return nodes;
+  }
+
+  public static void requireNodeCount(int nodeCount, int replicaCount) {
+    if (replicaCount > nodeCount) {
       throw new CommandException(
           "--replicas is %d, but --address lists only %d of the new cluster's nodes; list all of them, or lower --replicas"
-              .formatted(replicaCount, nodes.size()));
+              .formatted(replicaCount, nodeCount));
     }
-    return nodes;
   }
 
   /**
@@ -123,7 +127,7 @@ public final class ClusterInitializer {
     return map;
   }
 
-  /** Waits until each shard of a new cluster has a leader and all its replicas. */
+  /** Waits until each shard of a new cluster has a leader and, unless a node was left out, all its replicas. */
   public static void awaitCluster(
       ClientOptions connection, ClusterMap map, PrintWriter errorOutput) {
     Duration timeout = map.getRestoreEpoch() == 0 ? READINESS_TIMEOUT : REPLAY_TIMEOUT;
@@ -135,7 +139,13 @@ public final class ClusterInitializer {
     }
     ClientBuilder client = connection.createBuilder();
     String address = connection.getAddresses().getFirst();
-    if (!Polling.waitUntil(timeout, () -> ClusterReadiness.isClusterComplete(client, address))) {
+    boolean hasAbsentNodes = map.getNodesCount() > connection.getAddresses().size();
+    if (!Polling.waitUntil(
+        timeout,
+        () ->
+            hasAbsentNodes
+                ? ClusterReadiness.hasLeaders(client, address)
+                : ClusterReadiness.isClusterComplete(client, address))) {
       throw new CommandException(
           "the cluster was created, but after %d s some shards lack a leader or a replica; check that the nodes reach each other's peer.advertised_address, and run 'raftgraph status'"
               .formatted(timeout.toSeconds()));

@@ -35,6 +35,16 @@ public final class ClusterReadiness {
         .isPresent();
   }
 
+  /** Returns whether the node at {@code address} reports a leader for every group. */
+  static boolean hasLeaders(ClientBuilder client, String address) {
+    return fetchStatus(client, address)
+        .filter(
+            status ->
+                status.getMetadataGroup().getLeader() != 0
+                    && status.getShardsList().stream().allMatch(shard -> shard.getLeader() != 0))
+        .isPresent();
+  }
+
   /** Returns whether each group is led by its first node in {@code map}. */
   public static boolean hasPreferredLeaders(ClientBuilder client, String address, ClusterMap map) {
     return fetchStatus(client, address)

@@ -1,5 +1,6 @@
 package io.raftgraph.engine.archive;
 
+import io.raftgraph.storage.wal.WalRecovery;
 import com.google.protobuf.ByteString;
 import io.raftgraph.engine.archive.proto.RestoreAreaState;
 import io.raftgraph.engine.metadata.Placement;
@@ -54,6 +55,11 @@ public final class RestoreArea implements AutoCloseable {
   private long sessionId;
   private boolean isClosed;
 
+  /** Guards {@link #isFounding}, and the change of {@link #state} by which a session begins. */
+  private final Object foundingLock = new Object();
+
+  private boolean isFounding;
+
   /** Set by a failed transfer, after which only a recovery tells what the files hold. */
   private volatile boolean needsRecovery = true;
 
@@ -79,7 +85,19 @@ public final class RestoreArea implements AutoCloseable {
     if (restoredClusterId != current.getNewClusterId()) {
       throw new RaftGraphException(
           ErrorCode.CONDITION_FAILED,
-          "the node has not finished the restore of restored_cluster_id");
+          "the node has not finished the restore of restored_cluster_id, or a later run of 'raftgraph restore' has taken it over");
+    }
+  }
+
+  /**
+   * Runs {@code decision} if {@link #checkFounding} passes, and unless it throws, refuses all later
+   * sessions. Does not block.
+   */
+  public void beginFounding(long restoredClusterId, Runnable decision) {
+    synchronized (foundingLock) {
+      checkFounding(restoredClusterId);
+      decision.run();
+      isFounding = true;
     }
   }
 
@@ -91,10 +109,24 @@ public final class RestoreArea implements AutoCloseable {
           DescribeRestoreResponse.Builder response =
               DescribeRestoreResponse.newBuilder()
                   .setClusterId(state.getClusterId())
-                  .setChainId(state.getChainId());
-          shards.values().forEach(shard -> shard.describeFiles().ifPresent(response::addShards));
+                  .setChainId(state.getChainId())
+                  .setRunNumber(state.getRunNumber())
+                  .addAllNodes(state.getNodesList());
+          shards.values().stream()
+              .flatMap(shard -> shard.describeFiles().stream())
+              .filter(files -> !hasFoundingEntries(files))
+              .forEach(response::addShards);
           return response.build();
         });
+  }
+
+  /** An interrupted founding leaves entries after the archived ones. */
+  private boolean hasFoundingEntries(DescribeRestoreResponse.Shard files) {
+    return state.getFinalEntriesList().stream()
+        .anyMatch(
+            entry ->
+                entry.getShard() == files.getShard()
+                    && entry.getLastStagedIndex() < files.getLastIndex());
   }
 
   public DescribeRestoreResponse beginSession(BeginRestoreRequest request) {
@@ -103,6 +135,7 @@ public final class RestoreArea implements AutoCloseable {
         () -> {
           checkBegin(request);
           requireNoReplicas();
+          revokeFounding();
           replacedSessionIds.add(sessionId);
           sessionId = 0;
           boolean isSameChain = request.getChainId() == state.getChainId();
@@ -110,7 +143,7 @@ public final class RestoreArea implements AutoCloseable {
             needsRecovery = true;
             closeShards();
             // Files that are partly deleted must not count as finished, nor as the new chain's.
-            writeState(state.toBuilder().clearNewClusterId().clearFinalEntries().build());
+            writeState(state);
             RestoreFounding.deleteShards(
                 fileSystem, isSameChain ? Set.copyOf(request.getShardsList()) : Set.of());
           }
@@ -119,13 +152,42 @@ public final class RestoreArea implements AutoCloseable {
                   .setClusterId(request.getClusterId())
                   .setChainId(request.getChainId())
                   .addAllShards(request.getShardsList())
+                  .setRunNumber(
+                      Math.max(
+                          request.getRunNumber(),
+                          request.getAssignsRunNumber() ? state.getRunNumber() + 1 : 0))
+                  .addAllNodes(request.getNodesList())
                   .setRefusesStandby(!request.getIsStandby())
                   .build());
-          DescribeRestoreResponse response = describeFiles();
+          recoverShards();
+          needsRecovery = true;
           shards.values().forEach(StagedShard::startSession);
+          needsRecovery = false;
           sessionId = request.getSessionId();
-          return response;
+          return describeFiles();
         });
+  }
+
+  /** Keeps an earlier run from founding the cluster, and undoes a founding that a crash has ended. */
+  private void revokeFounding() {
+    synchronized (foundingLock) {
+      if (isFounding) {
+        throw createClosedError();
+      }
+      state = state.toBuilder().clearNewClusterId().build();
+    }
+    if (state.getFinalEntriesCount() > 0) {
+      // The file must name the final entries until no log has them.
+      writeState(state);
+      recoverShards();
+      for (StagedShard shard : shards.values()) {
+        if (shard.describeFiles().filter(this::hasFoundingEntries).isPresent()) {
+          shard.deleteFiles();
+        }
+      }
+      WalRecovery.deleteFiles(fileSystem);
+      state = state.toBuilder().clearFinalEntries().build();
+    }
   }
 
   private void checkBegin(BeginRestoreRequest request) {
@@ -149,7 +211,8 @@ public final class RestoreArea implements AutoCloseable {
       throw new RaftGraphException(
           ErrorCode.FENCED, "a restore or a promotion has begun on the node");
     }
-    if (replacedSessionIds.contains(request.getSessionId())) {
+    if (replacedSessionIds.contains(request.getSessionId())
+        || (!request.getAssignsRunNumber() && request.getRunNumber() < state.getRunNumber())) {
       throw createFencedError();
     }
   }
@@ -193,7 +256,14 @@ public final class RestoreArea implements AutoCloseable {
 
   private RestoreAreaState.FinalEntry createFinalEntry(int shard, FinishRestoreRequest request) {
     LogPoint end = request.getEnds(shard);
-    SystemValueLog values = getShard(shard).finishLog(end, request.getEndsCount() - 1);
+    SystemValueLog values;
+    try {
+      values = getShard(shard).finishLog(end, request.getEndsCount() - 1);
+    } catch (CorruptFileException e) {
+      // The next session receives the shard again.
+      getShard(shard).deleteFiles();
+      throw e;
+    }
     return RestoreAreaState.FinalEntry.newBuilder()
         .setShard(shard)
         .setLastStagedIndex(end.getIndex())
@@ -235,9 +305,12 @@ public final class RestoreArea implements AutoCloseable {
     needsRecovery = false;
   }
 
-  /** A node that has lost only its map also waits for a cluster, and its files may be needed. */
+  /**
+   * A node that has lost only its map also waits for a cluster, and its files may be needed. A founder
+   * deletes its final entries before a replica runs.
+   */
   private void requireNoReplicas() {
-    if (!fileSystem.list("wal").isEmpty()
+    if ((!fileSystem.list("wal").isEmpty() && state.getFinalEntriesCount() == 0)
         || (!fileSystem.exists(NodeStorage.RESTORE_FILE)
             && !fileSystem.list(ShardLog.ROOT_DIRECTORY).isEmpty())) {
       throw new RaftGraphException(
@@ -304,6 +377,10 @@ public final class RestoreArea implements AutoCloseable {
         });
   }
 
+  private static RaftGraphException createClosedError() {
+    return new RaftGraphException(ErrorCode.CONDITION_FAILED, "the node is already in a cluster");
+  }
+
   private static RaftGraphException createFencedError() {
     return new RaftGraphException(
         ErrorCode.FENCED, "a later run of 'raftgraph restore' has taken over the node");
@@ -313,8 +390,7 @@ public final class RestoreArea implements AutoCloseable {
     heldLock.lock();
     try {
       if (isClosed) {
-        throw new RaftGraphException(
-            ErrorCode.CONDITION_FAILED, "the node is already in a cluster");
+        throw createClosedError();
       }
       return action.get();
     } finally {

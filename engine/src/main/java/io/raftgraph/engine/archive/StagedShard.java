@@ -1,5 +1,8 @@
 package io.raftgraph.engine.archive;
 
+import static com.google.common.base.Preconditions.checkState;
+import io.raftgraph.storage.segment.SegmentCopy;
+import io.raftgraph.storage.file.CorruptFileException;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -93,10 +96,17 @@ final class StagedShard implements AutoCloseable {
                     .build());
   }
 
-  /** Forgets the parts that an earlier session has left. */
+  /** Deletes what an earlier session has left unfinished. */
   synchronized void startSession() {
     incompleteRecords = ByteString.EMPTY;
     fileSystem.delete(uploadPath);
+    if (snapshotId != null) {
+      try {
+        deleteFilesBefore(snapshotId);
+      } catch (CorruptFileException e) {
+        deleteFiles();
+      }
+    }
   }
 
   /** Only the replacement of the snapshot excludes appends. */
@@ -125,7 +135,7 @@ final class StagedShard implements AutoCloseable {
   }
 
   /** The snapshots go first, because a log without one counts as nothing. */
-  private synchronized void restartLog(LogPosition start) {
+  synchronized void deleteFiles() {
     snapshotId = null;
     log.close();
     if (fileSystem.exists(directory)) {
@@ -135,6 +145,10 @@ final class StagedShard implements AutoCloseable {
     }
     log = new SegmentLog(environment, directory);
     log.setCopying(true);
+  }
+
+  private synchronized void restartLog(LogPosition start) {
+    deleteFiles();
     log.reset(start);
   }
 
@@ -150,8 +164,34 @@ final class StagedShard implements AutoCloseable {
     fileSystem.rename(uploadPath, snapshots.getPath(id));
     fileSystem.syncDirectory(directory);
     snapshotId = id;
+    deleteFilesBefore(id);
+  }
+
+  /**
+   * Leaves no byte from before the snapshot {@code id}, which may be an erased value. A crash may lose
+   * the log after it, which the next session then sends again.
+   */
+  private void deleteFilesBefore(SnapshotId id) {
     snapshots.deleteBefore(id, Set.of());
+    log.deleteQuarantinedBefore(Long.MAX_VALUE);
+    if (log.getStart().index() == id.index()) {
+      return;
+    }
+    log.sealActiveSegment();
     log.truncatePrefix(id.index() + 1);
+    if (log.getStart().index() == id.index()) {
+      return;
+    }
+    long lastIndex = log.getSegmentRanges().getFirst().end().index();
+    try (SegmentCopy copy =
+        log.createCopy(requireNonNull(log.findPosition(position -> position.index() <= id.index())))) {
+      for (long index = id.index() + 1; index <= lastIndex; index = copy.getRange().end().index() + 1) {
+        ByteBuffer records = ByteBuffer.wrap(log.readRecords(index, lastIndex, READ_BYTES));
+        copy.append(EncodedRecords.verify("of shard " + shard, records, index));
+      }
+      log.truncatePrefix(lastIndex + 1);
+      checkState(log.adopt(copy), "shard %s does not continue after entry %s", shard, lastIndex);
+    }
   }
 
   synchronized void appendRecords(AppendRestoreLogRequest.Part part) {

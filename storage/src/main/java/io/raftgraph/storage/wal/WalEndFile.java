@@ -14,7 +14,7 @@ import java.nio.ByteBuffer;
  * <pre>file = magic:i32 incarnation:i64 sequence:i64 checksum:i32</pre>
  */
 final class WalEndFile implements AutoCloseable {
-  private static final String PATH = "wal.end";
+  static final String PATH = "wal.end";
   private static final int CHECKSUM_OFFSET = 20;
   private static final int SIZE = 24;
 

@@ -161,6 +161,13 @@ public final class WalRecovery {
     return false;
   }
 
+  /** Durably deletes a WAL on which no replica has run. May be repeated after a crash. */
+  public static void deleteFiles(FileSystem fileSystem) {
+    fileSystem.delete(WalEndFile.PATH);
+    fileSystem.deleteRecursively(WalControl.DIRECTORY);
+    fileSystem.syncDirectory("");
+  }
+
   /** Deletes the witness, so that it confirms no disk again. */
   public static void deleteWitness(FileSystem witnessFileSystem) {
     Witness.delete(witnessFileSystem);

@@ -197,7 +197,7 @@ class ArchiveTest {
                   .createRestorer()
                   .restoreFiles(Archive.open(operator.store), point, Restorer.Mode.PROMOTION)
                   .getRestoreEpoch())
-          .isEqualTo(plan.getEpoch() + 1);
+          .isGreaterThan(plan.getEpoch());
     }
   }
 

@@ -21,6 +21,8 @@ class SimulationTest {
           MessageType.BULK_SHARD_READ,
           MessageType.FIND_TIME,
           MessageType.AWAIT_MIRRORS,
+          // Only release 0.4.0 and earlier send it.
+          MessageType.FLOOR_REQUEST,
           MessageType.GET_GROUP,
           MessageType.LIST_GROUPS,
           MessageType.LOSS_REPORT,

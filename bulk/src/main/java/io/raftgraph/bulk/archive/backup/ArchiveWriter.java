@@ -133,6 +133,10 @@ final class ArchiveWriter {
   void writeIncrement(Chain chain, Increment increment) {
     createObject(ArchiveFormat.getIncrementKey(chain, increment.getNumber()), increment);
     recordIncrement(chain, increment);
+    if (increment.getNumber() > 0) {
+      // Any other writer of this chain stops at this increment.
+      store.discardEarlierUploads();
+    }
   }
 
   /** Returns the last increment of {@code reader}, once it is durable and the head names it. */

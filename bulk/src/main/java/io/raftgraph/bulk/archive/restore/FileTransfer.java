@@ -154,28 +154,36 @@ final class FileTransfer {
   /** {@code handler} receives consecutive steps, and the positions before the first of them. */
   private void readLog(
       Increment start, BiConsumer<List<LogPoint>, List<List<Increment.Range>>> handler) {
-    Increment last = point.last();
     Increment previous = start;
-    int windowSize = 1;
-    while (previous.getNumber() < last.getNumber()) {
-      List<Long> numbers =
-          LongStream.rangeClosed(
-                  previous.getNumber() + 1,
-                  Math.min(last.getNumber(), previous.getNumber() + windowSize))
-              .boxed()
-              .toList();
+    while (previous.getNumber() < point.last().getNumber()) {
+      Increment end = findWindowEnd(previous);
       List<Increment> window =
           tasks.mapItems(
-              numbers,
+              LongStream.rangeClosed(previous.getNumber() + 1, end.getNumber()).boxed().toList(),
               MAX_CONCURRENT_READS,
-              number -> number == last.getNumber() ? last : chain.readIncrement(number));
+              number -> number == end.getNumber() ? end : chain.readIncrement(number));
       handler.accept(
           ChainReader.listEnds(previous), window.stream().map(point::trimRanges).toList());
-      previous = window.getLast();
-      int maxBytes = window.stream().mapToInt(Increment::getSerializedSize).max().orElseThrow();
-      windowSize =
-          Math.clamp(
-              MAX_WINDOW_BYTES / maxBytes, 1, Math.min(2 * windowSize, MAX_CONCURRENT_READS));
+      previous = end;
     }
+  }
+
+  /** Returns the last of the increments after {@code previous} that are read together. */
+  private Increment findWindowEnd(Increment previous) {
+    Increment last = point.last();
+    long count = Math.min(MAX_CONCURRENT_READS, last.getNumber() - previous.getNumber());
+    while (true) {
+      long number = previous.getNumber() + count;
+      Increment end = number == last.getNumber() ? last : chain.readIncrement(number);
+      long sizeBytes = sumOffsets(end) - sumOffsets(previous);
+      if (count == 1 || sizeBytes <= MAX_WINDOW_BYTES) {
+        return end;
+      }
+      count = Math.max(1, count * MAX_WINDOW_BYTES / sizeBytes);
+    }
+  }
+
+  private static long sumOffsets(Increment increment) {
+    return ChainReader.listEnds(increment).stream().mapToLong(LogPoint::getOffset).sum();
   }
 }

@@ -1,5 +1,9 @@
 package io.raftgraph.bulk.archive.restore;
 
+import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
+import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.bulk.BulkException;
 import io.raftgraph.bulk.archive.Archive;
 import io.raftgraph.bulk.archive.ChainReader;
@@ -28,16 +32,24 @@ public final class Restorer {
     STANDBY
   }
 
+  /** A restore uses at most one in this many of the remaining epochs. */
+  private static final int EPOCH_RANGE_DIVISOR = 32;
+
   private final ClusterMap map;
+
+  /** In the order of their ids. */
   private final List<TargetNode> nodes;
+
   private final TaskRunner tasks;
   private final RandomGenerator random;
 
-  /** {@code map} is that of the new cluster, and {@code getAddress} tells how to reach a node. */
+  /**
+   * {@code map} is that of the new cluster. {@code getAddress} tells how to reach a node, or returns null for one that will join later.
+   */
   public Restorer(
       NodeCaller caller,
       ClusterMap map,
-      Function<NodeInfo, String> getAddress,
+      Function<NodeInfo, @Nullable String> getAddress,
       TaskRunner tasks,
       RandomGenerator random) {
     this.map = map;
@@ -45,7 +57,11 @@ public final class Restorer {
     this.random = random;
     nodes =
         map.getNodesList().stream()
-            .map(node -> new TargetNode(caller, getAddress.apply(node), listShards(map, node)))
+            .sorted(Comparator.comparingInt(NodeInfo::getId))
+            .flatMap(
+                node ->
+                    Stream.ofNullable(getAddress.apply(node))
+                        .map(address -> new TargetNode(caller, address, listShards(map, node))))
             .toList();
   }
 
@@ -79,6 +95,22 @@ public final class Restorer {
       throw new BulkException("the archive has used up its history epochs; use 'backup extract'");
     }
     stageFiles(archive, point, mode);
+    try {
+      finishFiles(point, mode);
+    } catch (RaftGraphException e) {
+      if (e.getCode() != ErrorCode.CONDITION_FAILED) {
+        throw e;
+      }
+      // A node discards the staged files in which it finds damage.
+      stageFiles(archive, point, mode);
+      finishFiles(point, mode);
+    }
+    // Another restore of this archive must not give other writes the same versions.
+    epoch += random.nextInt(1 + (HistoryEpochs.MAX_EPOCH - epoch) / EPOCH_RANGE_DIVISOR);
+    return map.toBuilder().setRestoreEpoch(epoch).build();
+  }
+
+  private void finishFiles(RestorePoint point, Mode mode) {
     FinishRestoreRequest request =
         FinishRestoreRequest.newBuilder()
             .setNewClusterId(map.getClusterId())
@@ -86,7 +118,6 @@ public final class Restorer {
             .setSuspendsTtls(mode == Mode.PROMOTION)
             .build();
     tasks.runForEach(nodes, nodes.size(), node -> node.finishFiles(request));
-    return map.toBuilder().setRestoreEpoch(epoch).build();
   }
 
   /** Clients may also hold the versions of the chains after the restored one. */
@@ -100,8 +131,15 @@ public final class Restorer {
             .orElseThrow();
   }
 
-  /** Changes no node before all objects that the nodes lack are verified. */
   public void stageFiles(Archive archive, RestorePoint point, Mode mode) {
+    beginSessions(archive, point, mode);
+    createTransfer(point).copyFiles();
+  }
+
+  /**
+   * Fences all earlier runs. Changes no node before all objects that the nodes lack are verified.
+   */
+  public void beginSessions(Archive archive, RestorePoint point, Mode mode) {
     long clusterId = archive.manifest().getClusterId();
     Chain chain = point.chain().chain();
     List<Boolean> hasFiles =
@@ -110,17 +148,25 @@ public final class Restorer {
       throw new BulkException(
           "the nodes at --address are no standby; correct it, or restore without --promote");
     }
-    FileTransfer transfer = createTransfer(point);
-    transfer.verifyObjects();
-    BeginRestoreRequest request =
+    createTransfer(point).verifyObjects();
+    BeginRestoreRequest firstRequest =
         BeginRestoreRequest.newBuilder()
             .setSessionId(random.nextLong() | 1)
             .setClusterId(clusterId)
             .setChainId(chain.getId())
             .setIsStandby(mode == Mode.STANDBY)
+            .addAllNodes(map.getNodesList())
+            .setRunNumber(nodes.stream().mapToLong(TargetNode::getRunNumber).max().orElse(0) + 1)
+            .setAssignsRunNumber(true)
             .build();
-    tasks.runForEach(nodes, nodes.size(), node -> node.beginSession(request));
-    transfer.copyFiles();
+    // The lowest node also gets Init first, so it decides between this run and an earlier one.
+    nodes.getFirst().beginSession(firstRequest);
+    BeginRestoreRequest request =
+        firstRequest.toBuilder()
+            .setRunNumber(nodes.getFirst().getRunNumber())
+            .clearAssignsRunNumber()
+            .build();
+    tasks.runForEach(nodes.subList(1, nodes.size()), nodes.size(), node -> node.beginSession(request));
   }
 
   void checkSessions() {

@@ -41,6 +41,7 @@ final class TargetNode {
   private final Map<Integer, Long> lastIndexes = new ConcurrentHashMap<>();
   private final Semaphore inFlightBytes = new Semaphore(MAX_IN_FLIGHT_BYTES, true);
   private volatile long sessionId;
+  private volatile long runNumber;
 
   TargetNode(NodeCaller caller, String address, List<Integer> shards) {
     this.caller = caller;
@@ -50,6 +51,11 @@ final class TargetNode {
 
   List<Integer> getShards() {
     return shards;
+  }
+
+  /** Returns the number of the node's last run, as of its last description. */
+  long getRunNumber() {
+    return runNumber;
   }
 
   /** Returns 0 if the node has no files of {@code shard}. */
@@ -74,15 +80,16 @@ final class TargetNode {
               .formatted(address, files.getClusterId(), clusterId));
     }
     setProgress(files.getChainId() == chain.getId() ? files.getShardsList() : List.of());
+    runNumber = files.getRunNumber();
     return files.getClusterId() != 0;
   }
 
   void beginSession(BeginRestoreRequest request) {
-    setProgress(
+    DescribeRestoreResponse files =
         callNode(
-                NodeServiceGrpc.getBeginRestoreMethod(),
-                request.toBuilder().addAllShards(shards).build())
-            .getShardsList());
+            NodeServiceGrpc.getBeginRestoreMethod(), request.toBuilder().addAllShards(shards).build());
+    setProgress(files.getShardsList());
+    runNumber = files.getRunNumber();
     sessionId = request.getSessionId();
   }
 
@@ -110,15 +117,26 @@ final class TargetNode {
   /** Returns the records of those consecutive {@code ranges} that the node lacks. */
   private List<AppendRestoreLogRequest.Part> createParts(
       int shard, LogPoint start, List<Increment.Range> ranges) {
+    List<AppendRestoreLogRequest.Part> parts = new ArrayList<>();
     ByteString records = ByteString.EMPTY;
     long firstIndex = start.getIndex() + 1;
     for (Increment.Range range : ranges) {
-      if (range.getEnd().getIndex() <= getLastIndex(shard)) {
-        firstIndex = range.getEnd().getIndex() + 1;
-      } else {
+      if (range.getEnd().getIndex() > getLastIndex(shard)) {
         records = records.concat(range.getRecords());
       }
+      // The node keeps incomplete parts in memory, so only small ranges are joined.
+      if (records.isEmpty() || records.size() >= MAX_PART_BYTES) {
+        parts.addAll(splitRecords(shard, firstIndex, records));
+        records = ByteString.EMPTY;
+        firstIndex = range.getEnd().getIndex() + 1;
+      }
     }
+    parts.addAll(splitRecords(shard, firstIndex, records));
+    return parts;
+  }
+
+  private static List<AppendRestoreLogRequest.Part> splitRecords(
+      int shard, long firstIndex, ByteString records) {
     List<AppendRestoreLogRequest.Part> parts = new ArrayList<>();
     for (int offset = 0; offset < records.size(); offset += MAX_PART_BYTES) {
       int end = Math.min(records.size(), offset + MAX_PART_BYTES);

@@ -41,8 +41,14 @@ public interface ObjectStore extends AutoCloseable {
   /** Deletes the object {@code key}, or all objects below it. */
   void deleteObjects(String key);
 
-  /** Must precede the first write. Discards the unfinished uploads of an earlier writer. */
+  /** Must precede the first write. */
   void prepareWrites();
+
+  /**
+   * Discards the uploads that were unfinished at {@link #prepareWrites}, unless that has done so. Call
+   * it only once no other writer can be using them.
+   */
+  default void discardEarlierUploads() {}
 
   /** Returns the store's path or URL, for messages. */
   String getLocation();

@@ -1,5 +1,12 @@
 package io.raftgraph.bulk.archive.store;
 
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import io.raftgraph.bulk.archive.ArchiveFormat;
+import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
+import software.amazon.awssdk.services.s3.model.PutObjectRequest;
+import software.amazon.awssdk.utils.Md5Utils;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.raftgraph.bulk.BulkException;
 import java.io.ByteArrayOutputStream;
@@ -42,6 +49,12 @@ public final class S3Store implements ObjectStore {
   /** S3 allows 10,000 parts, so an object may have 156 GiB. */
   private static final int PART_BYTES = 16 << 20;
 
+  /** An upload's socket has no timeout of its own. Each attempt gets this, and the time of its bytes. */
+  private static final Duration MIN_UPLOAD_TIMEOUT = Duration.ofSeconds(30);
+
+  private static final int MIN_UPLOAD_BYTES_PER_SECOND = 256 << 10;
+
+  private static final int NOT_FOUND = 404;
   private static final int PRECONDITION_FAILED = 412;
   private static final int RANGE_NOT_SATISFIABLE = 416;
 
@@ -52,6 +65,9 @@ public final class S3Store implements ObjectStore {
   private final String prefix;
 
   private final S3Client client;
+
+  /** By upload id: the key, with the prefix. */
+  private final Map<String, String> earlierUploads = new ConcurrentHashMap<>();
 
   /**
    * Takes the credentials from the SDK's system properties, environment variables or profile file.
@@ -122,9 +138,7 @@ public final class S3Store implements ObjectStore {
   @Override
   public boolean createObject(String key, byte[] content) {
     try {
-      client.putObject(
-          request -> request.bucket(bucket).key(prefix + key).ifNoneMatch("*"),
-          RequestBody.fromBytes(content));
+      client.putObject(createPutRequest(key, content).ifNoneMatch("*").build(), RequestBody.fromBytes(content));
       return true;
     } catch (SdkException e) {
       if (hasStatus(e, PRECONDITION_FAILED)) {
@@ -139,9 +153,27 @@ public final class S3Store implements ObjectStore {
     callServer(
         key,
         () ->
-            client.putObject(
-                request -> request.bucket(bucket).key(prefix + key),
-                RequestBody.fromBytes(content)));
+            client.putObject(createPutRequest(key, content).build(), RequestBody.fromBytes(content)));
+  }
+
+  private PutObjectRequest.Builder createPutRequest(String key, byte[] content) {
+    return PutObjectRequest.builder()
+        .bucket(bucket)
+        .key(prefix + key)
+        .contentMD5(computeMd5(content))
+        .overrideConfiguration(createUploadTimeout(content));
+  }
+
+  /** A bucket with a default Object Lock retention refuses an upload without a checksum. */
+  private static String computeMd5(byte[] content) {
+    return Md5Utils.md5AsBase64(content);
+  }
+
+  private static AwsRequestOverrideConfiguration createUploadTimeout(byte[] content) {
+    return AwsRequestOverrideConfiguration.builder()
+        .apiCallAttemptTimeout(
+            MIN_UPLOAD_TIMEOUT.plusSeconds(content.length / MIN_UPLOAD_BYTES_PER_SECOND))
+        .build();
   }
 
   @Override
@@ -177,6 +209,7 @@ public final class S3Store implements ObjectStore {
 
     private void uploadPart() {
       int number = parts.size() + 1;
+      byte[] content = buffer.toByteArray();
       String tag =
           callServer(
                   key,
@@ -187,8 +220,8 @@ public final class S3Store implements ObjectStore {
                                   .bucket(bucket)
                                   .key(prefix + key)
                                   .uploadId(uploadId)
-                                  .partNumber(number),
-                          RequestBody.fromBytes(buffer.toByteArray())))
+                                  .partNumber(number).contentMD5(computeMd5(content)).overrideConfiguration(createUploadTimeout(content)),
+ RequestBody.fromBytes(content)))
               .eTag();
       parts.add(CompletedPart.builder().partNumber(number).eTag(tag).build());
       buffer.reset();
@@ -268,7 +301,7 @@ public final class S3Store implements ObjectStore {
     }
   }
 
-  /** The parts of an unfinished upload would keep erased data. */
+  /** A prefix may be the bucket's root, where other programs have uploads. */
   @Override
   public void prepareWrites() {
     callServer(
@@ -279,15 +312,29 @@ public final class S3Store implements ObjectStore {
                     .uploads()
                     .stream()
                     .toList())
-        .forEach(upload -> abortUpload(upload.key(), upload.uploadId()));
+        .stream()
+        .filter(upload -> ArchiveFormat.isSnapshotKey(upload.key().substring(prefix.length())))
+        .forEach(upload -> earlierUploads.put(upload.uploadId(), upload.key()));
+  }
+
+  /** The parts of an unfinished upload would keep erased data. */
+  @Override
+  public void discardEarlierUploads() {
+    earlierUploads.forEach(
+        (uploadId, fullKey) -> {
+          abortUpload(fullKey, uploadId);
+          earlierUploads.remove(uploadId);
+        });
   }
 
   private void abortUpload(String fullKey, String uploadId) {
-    callServer(
-        "",
-        () ->
-            client.abortMultipartUpload(
-                request -> request.bucket(bucket).key(fullKey).uploadId(uploadId)));
+    try {
+      client.abortMultipartUpload(request -> request.bucket(bucket).key(fullKey).uploadId(uploadId));
+    } catch (SdkException e) {
+      if (!hasStatus(e, NOT_FOUND)) {
+        throw convertFailure("", e);
+      }
+    }
   }
 
   @CanIgnoreReturnValue
