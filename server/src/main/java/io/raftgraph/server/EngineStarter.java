@@ -1,6 +1,5 @@
 package io.raftgraph.server;
 
-import io.raftgraph.protocol.v1.ClusterMap;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.netty.channel.EventLoop;
 import io.raftgraph.engine.Engine;
@@ -9,6 +8,7 @@ import io.raftgraph.engine.runtime.Endpoints;
 import io.raftgraph.engine.runtime.NodeConfig;
 import io.raftgraph.engine.runtime.Platform;
 import io.raftgraph.engine.runtime.RequestContext;
+import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.protocol.v1.DescribeNodeRequest;
 import io.raftgraph.protocol.v1.DescribeNodeResponse;
 import io.raftgraph.protocol.v1.InitRequest;

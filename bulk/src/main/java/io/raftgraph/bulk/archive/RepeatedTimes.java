@@ -1,17 +1,18 @@
 package io.raftgraph.bulk.archive;
 
-import java.time.Instant;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import io.raftgraph.engine.archive.proto.Increment;
 import io.raftgraph.engine.clock.ClusterClock;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 
 /**
- * The times at which cluster time was wrong or uncertain, and those that it has passed twice. Every other time divides a
- * chain into an earlier and a later part, which a search by time relies on. Not thread-safe.
+ * The times at which cluster time was wrong or uncertain, and those that it has passed twice. Every
+ * other time divides a chain into an earlier and a later part, which a search by time relies on.
+ * Not thread-safe.
  */
 public final class RepeatedTimes {
   private final RangeSet<Long> timesMs = TreeRangeSet.create();

@@ -1,13 +1,13 @@
 package io.raftgraph.cli.bulk;
 
-import io.raftgraph.bulk.archive.RepeatedTimes;
-import io.raftgraph.engine.archive.proto.Increment;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.raftgraph.bulk.archive.Archive;
 import io.raftgraph.bulk.archive.ChainReader;
+import io.raftgraph.bulk.archive.RepeatedTimes;
 import io.raftgraph.bulk.archive.restore.RestorePoint;
 import io.raftgraph.cli.common.OutputOptions;
 import io.raftgraph.engine.archive.proto.Chain;
+import io.raftgraph.engine.archive.proto.Increment;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;

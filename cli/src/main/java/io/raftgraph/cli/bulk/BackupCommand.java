@@ -1,6 +1,5 @@
 package io.raftgraph.cli.bulk;
 
-import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.bulk.archive.Archive;
 import io.raftgraph.bulk.archive.TaskRunner;
 import io.raftgraph.bulk.archive.restore.RestorePoint;
@@ -13,6 +12,7 @@ import io.raftgraph.cli.common.ClientOptions;
 import io.raftgraph.cli.common.CommandException;
 import io.raftgraph.cli.common.OutputOptions;
 import io.raftgraph.client.RaftGraphClient;
+import io.raftgraph.engine.clock.ClusterClock;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -1,6 +1,5 @@
 package io.raftgraph.cli.bulk;
 
-import java.util.function.Supplier;
 import io.raftgraph.bulk.archive.TaskRunner;
 import io.raftgraph.cli.common.OutputOptions;
 import io.raftgraph.protocol.Errors;
@@ -19,6 +18,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /**
  * Repeats the steps of a command that follows, each on its own thread, through transient failures.

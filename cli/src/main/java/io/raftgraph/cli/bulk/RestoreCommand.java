@@ -1,11 +1,7 @@
 package io.raftgraph.cli.bulk;
 
-import java.util.Comparator;
-import io.raftgraph.bulk.archive.restore.Promotions;
-import io.raftgraph.protocol.v1.DescribeRestoreRequest;
-import io.raftgraph.protocol.v1.DescribeRestoreResponse;
-import io.raftgraph.protocol.v1.NodeServiceGrpc;
 import io.raftgraph.bulk.archive.Archive;
+import io.raftgraph.bulk.archive.restore.Promotions;
 import io.raftgraph.bulk.archive.restore.RestorePoint;
 import io.raftgraph.bulk.archive.restore.Restorer;
 import io.raftgraph.bulk.archive.restore.Standby;
@@ -22,12 +18,16 @@ import io.raftgraph.client.NodeClient;
 import io.raftgraph.client.RaftGraphClient;
 import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.protocol.v1.DescribeNodeResponse;
+import io.raftgraph.protocol.v1.DescribeRestoreRequest;
+import io.raftgraph.protocol.v1.DescribeRestoreResponse;
 import io.raftgraph.protocol.v1.NodeInfo;
+import io.raftgraph.protocol.v1.NodeServiceGrpc;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -54,7 +54,9 @@ public final class RestoreCommand implements Callable<Integer> {
   /** A node syncs a whole snapshot, or reads all its logs, in one call. */
   private static final Duration MIN_CALL_TIMEOUT = Duration.ofMinutes(10);
 
-  /** A promotion watches an archive for this time, unless its end is older than the next constant. */
+  /**
+   * A promotion watches an archive for this time, unless its end is older than the next constant.
+   */
   private static final Duration PRIMARY_CHECK_DURATION = Duration.ofSeconds(2);
 
   private static final Duration MAX_ACTIVE_LAG = Duration.ofSeconds(10);

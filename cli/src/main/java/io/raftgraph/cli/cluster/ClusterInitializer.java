@@ -127,7 +127,10 @@ public final class ClusterInitializer {
     return map;
   }
 
-  /** Waits until each shard of a new cluster has a leader and, unless a node was left out, all its replicas. */
+  /**
+   * Waits until each shard of a new cluster has a leader and, unless a node was left out, all its
+   * replicas.
+   */
   public static void awaitCluster(
       ClientOptions connection, ClusterMap map, PrintWriter errorOutput) {
     Duration timeout = map.getRestoreEpoch() == 0 ? READINESS_TIMEOUT : REPLAY_TIMEOUT;

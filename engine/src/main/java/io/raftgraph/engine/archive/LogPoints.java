@@ -1,7 +1,7 @@
 package io.raftgraph.engine.archive;
 
-import io.raftgraph.engine.clock.HeldBackTimes;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.raftgraph.engine.clock.HeldBackTimes;
 import io.raftgraph.engine.wire.SystemKeys;
 import io.raftgraph.graph.schema.SchemaState;
 import io.raftgraph.graph.schema.ShardSchema;
@@ -30,7 +30,8 @@ public final class LogPoints {
   /** Returns the end of a log, whose entries {@code state} has applied. */
   static LogPoint fromEnd(LogPosition end, ShardState state) {
     LogPoint.Builder point = fromPosition(end).setNextSequence(state.getNextSequence());
-    for (String key : List.of(SystemKeys.SHARD_SCHEMA, SystemKeys.SCHEMA_STATE, SystemKeys.HELD_BACK_TIMES)) {
+    for (String key :
+        List.of(SystemKeys.SHARD_SCHEMA, SystemKeys.SCHEMA_STATE, SystemKeys.HELD_BACK_TIMES)) {
       applySystemValue(point, key, state.getSystemValue(key));
     }
     return point.build();

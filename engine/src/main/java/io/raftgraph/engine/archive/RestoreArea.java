@@ -1,6 +1,5 @@
 package io.raftgraph.engine.archive;
 
-import io.raftgraph.storage.wal.WalRecovery;
 import com.google.protobuf.ByteString;
 import io.raftgraph.engine.archive.proto.RestoreAreaState;
 import io.raftgraph.engine.metadata.Placement;
@@ -22,6 +21,7 @@ import io.raftgraph.storage.ShardLog;
 import io.raftgraph.storage.file.CorruptFileException;
 import io.raftgraph.storage.file.FileSystem;
 import io.raftgraph.storage.file.SmallFiles;
+import io.raftgraph.storage.wal.WalRecovery;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -168,7 +168,9 @@ public final class RestoreArea implements AutoCloseable {
         });
   }
 
-  /** Keeps an earlier run from founding the cluster, and undoes a founding that a crash has ended. */
+  /**
+   * Keeps an earlier run from founding the cluster, and undoes a founding that a crash has ended.
+   */
   private void revokeFounding() {
     synchronized (foundingLock) {
       if (isFounding) {
@@ -306,8 +308,8 @@ public final class RestoreArea implements AutoCloseable {
   }
 
   /**
-   * A node that has lost only its map also waits for a cluster, and its files may be needed. A founder
-   * deletes its final entries before a replica runs.
+   * A node that has lost only its map also waits for a cluster, and its files may be needed. A
+   * founder deletes its final entries before a replica runs.
    */
   private void requireNoReplicas() {
     if ((!fileSystem.list("wal").isEmpty() && state.getFinalEntriesCount() == 0)

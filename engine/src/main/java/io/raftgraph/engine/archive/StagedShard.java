@@ -1,8 +1,5 @@
 package io.raftgraph.engine.archive;
 
-import static com.google.common.base.Preconditions.checkState;
-import io.raftgraph.storage.segment.SegmentCopy;
-import io.raftgraph.storage.file.CorruptFileException;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -23,6 +20,7 @@ import io.raftgraph.storage.SnapshotFiles;
 import io.raftgraph.storage.SnapshotId;
 import io.raftgraph.storage.file.ChecksummedFile;
 import io.raftgraph.storage.file.ChecksummedFileWriter;
+import io.raftgraph.storage.file.CorruptFileException;
 import io.raftgraph.storage.file.FileSystem;
 import io.raftgraph.storage.file.StorageFile;
 import io.raftgraph.storage.segment.EncodedRecords;
@@ -167,30 +165,13 @@ final class StagedShard implements AutoCloseable {
     deleteFilesBefore(id);
   }
 
-  /**
-   * Leaves no byte from before the snapshot {@code id}, which may be an erased value. A crash may lose
-   * the log after it, which the next session then sends again.
-   */
+  /** Leaves no byte from before the snapshot {@code id}, which may be an erased value. */
   private void deleteFilesBefore(SnapshotId id) {
     snapshots.deleteBefore(id, Set.of());
     log.deleteQuarantinedBefore(Long.MAX_VALUE);
-    if (log.getStart().index() == id.index()) {
-      return;
-    }
-    log.sealActiveSegment();
-    log.truncatePrefix(id.index() + 1);
-    if (log.getStart().index() == id.index()) {
-      return;
-    }
-    long lastIndex = log.getSegmentRanges().getFirst().end().index();
-    try (SegmentCopy copy =
-        log.createCopy(requireNonNull(log.findPosition(position -> position.index() <= id.index())))) {
-      for (long index = id.index() + 1; index <= lastIndex; index = copy.getRange().end().index() + 1) {
-        ByteBuffer records = ByteBuffer.wrap(log.readRecords(index, lastIndex, READ_BYTES));
-        copy.append(EncodedRecords.verify("of shard " + shard, records, index));
-      }
-      log.truncatePrefix(lastIndex + 1);
-      checkState(log.adopt(copy), "shard %s does not continue after entry %s", shard, lastIndex);
+    if (log.getStart().index() < id.index()) {
+      log.sealActiveSegment();
+      log.trimPrefix(id.index() + 1);
     }
   }
 

@@ -4,16 +4,18 @@ import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.engine.wire.proto.CleanupRequest;
 import io.raftgraph.raft.Configuration;
+import io.raftgraph.storage.segment.LogPosition;
 import io.raftgraph.storage.segment.SegmentLog;
 import io.raftgraph.storage.segment.SegmentRange;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Deletes the segments of one replica that are below the floor, its snapshot and every pin.
  *
- * <p>Replicas seal their segments at different indexes, so each asks the leader for
- * the checkpoint that it needs. It repeats a request until that has taken effect.
+ * <p>Replicas seal their segments at different indexes, so each asks the leader for the checkpoint
+ * that it needs. It repeats a request until that has taken effect.
  */
 final class SegmentCleaner {
   /** Checkpoints that only serve retention write at most this much per shard on average. */
@@ -29,6 +31,10 @@ final class SegmentCleaner {
   private long blockedSinceNs = Long.MAX_VALUE;
   private long requestedCheckpointIndex;
 
+  /** The floor that follows the segment that ends at {@link #searchedEnd}. */
+  private @Nullable RetentionFloor floorAfterSegment;
+
+  private @Nullable LogPosition searchedEnd;
   private boolean hasExpiredMirrors;
 
   SegmentCleaner(Replica replica) {
@@ -55,14 +61,17 @@ final class SegmentCleaner {
     }
     long oldestEndIndex = ranges.getFirst().end().index();
     long snapshotIndex = replica.getAppliedState().getSnapshotId().index();
-    if (oldestEndIndex >= retainedIndex) {
-      // An archive needs the entries without changes too, so they age like all others.
+    boolean needsTrim = oldestEndIndex >= retainedIndex;
+    if (needsTrim
+        && (pinnedIndex < floor.index()
+            || !hasOnlyExpiredChanges(ranges.getFirst().end(), floor))) {
       return;
     }
     if (oldestEndIndex <= snapshotIndex) {
       blockedSinceNs = Long.MAX_VALUE;
       replica.getLoop().getMeterRegistry().counter("raftgraph.retention.truncations").increment();
-      runTask(() -> log.truncatePrefix(Math.min(retainedIndex, snapshotIndex + 1)));
+      long endIndex = Math.min(retainedIndex, snapshotIndex + 1);
+      runTask(needsTrim ? () -> log.trimPrefix(endIndex) : () -> log.truncatePrefix(endIndex));
     } else {
       long expiredBytes =
           ranges.stream()
@@ -116,6 +125,29 @@ final class SegmentCleaner {
     } else if (hadExpiredMirrors) {
       blockedSinceNs = Long.MAX_VALUE;
     }
+  }
+
+  /**
+   * Returns whether the segment that ends at {@code end} is known to have no retained change. Its
+   * later entries, such as the floor itself, must neither keep erased data nor expire before an
+   * archive has read them.
+   */
+  private boolean hasOnlyExpiredChanges(LogPosition end, RetentionFloor floor) {
+    RetentionFloor next = floorAfterSegment;
+    if (next == null || !end.equals(searchedEnd)) {
+      isBusy = true;
+      FloorAdvancer.searchFloor(
+          replica,
+          position -> position.index() <= end.index(),
+          found -> {
+            isBusy = false;
+            searchedEnd = end;
+            floorAfterSegment = found;
+          },
+          _ -> isBusy = false);
+      return false;
+    }
+    return next.sequence() <= floor.sequence();
   }
 
   private void requestCheckpointIfDue(long neededIndex, boolean isUrgent) {

@@ -349,6 +349,32 @@ public final class SegmentLog implements AutoCloseable {
   }
 
   /**
+   * Like {@link #truncatePrefix}, but also replaces a sealed segment that has earlier entries by a
+   * copy without them. The shard's snapshot must include those entries.
+   */
+  public void trimPrefix(long firstRetainedIndex) {
+    truncatePrefix(firstRetainedIndex);
+    List<Segment> segments = files.getSegments();
+    LogPosition start = findPosition(position -> position.index() < firstRetainedIndex);
+    if (segments.size() < 2 || start == null || start.equals(segments.getFirst().getStart())) {
+      return;
+    }
+    Segment first = segments.getFirst();
+    try (SegmentCopy copy = createCopy(start)) {
+      while (copy.getRange().end().index() < first.getEnd().index()) {
+        long index = copy.getRange().end().index() + 1;
+        byte[] records = files.readRecords(index, first.getEnd().index(), MAX_WRITE_BUFFER_BYTES);
+        if (records.length == 0) {
+          // The segment was deleted meanwhile.
+          return;
+        }
+        copy.append(EncodedRecords.verify(first.getPath(), ByteBuffer.wrap(records), index));
+      }
+      modifyFiles(() -> writer.replaceFirstSegment(first, copy));
+    }
+  }
+
+  /**
    * Empties the log; the next entry follows {@code start}. The files are quarantined, for {@link
    * #restoreQuarantinedSegment}. No append may run concurrently.
    */

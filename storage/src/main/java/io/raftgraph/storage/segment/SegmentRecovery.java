@@ -95,7 +95,8 @@ public final class SegmentRecovery {
           throw new CorruptFileException(path, "the header does not match the file name");
         }
         if (!run.isEmpty()
-            && run.getLast().toFileOffset(start) == previousFileSize
+            && (run.getLast().toFileOffset(start) == previousFileSize
+                || isInterruptedTrim(start, previousFileSize))
             && previousFileSize > LogPosition.ENCODED_SIZE) {
           run.getLast().setEnd(start);
         } else if (start.index() <= snapshotEnd.index()) {
@@ -116,6 +117,14 @@ public final class SegmentRecovery {
         recordDamage(e);
       }
     }
+  }
+
+  /** A crash in {@link SegmentLog#trimPrefix} leaves a segment that starts within the first one. */
+  private boolean isInterruptedTrim(LogPosition start, long firstFileSize) {
+    return run.size() == 1
+        && start.index() <= snapshotEnd.index()
+        && start.offset() > run.getFirst().getStart().offset()
+        && run.getFirst().toFileOffset(start) < firstFileSize;
   }
 
   private void verifySegmentsAfterSnapshot() {

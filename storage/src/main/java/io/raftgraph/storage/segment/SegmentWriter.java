@@ -158,6 +158,22 @@ final class SegmentWriter {
     }
   }
 
+  /**
+   * Replaces {@code first}, if it still is the first segment, by {@code copy}, which has its last
+   * entries. A crash may leave both files.
+   */
+  void replaceFirstSegment(Segment first, SegmentCopy copy) {
+    List<Segment> segments = new ArrayList<>(files.getSegments());
+    if (segments.indexOf(first) == 0) {
+      Segment segment = new Segment(directory, copy.getRange().start());
+      segment.setEnd(first.getEnd());
+      copy.commit(segment.getStart());
+      segments.set(0, segment);
+      files.setSegments(segments);
+      Truncation.deleteDurably(fileSystem, directory, first.getPath());
+    }
+  }
+
   /** Adds {@code copy} before the first segment or in place of a sealed one, if it fits there. */
   boolean adopt(SegmentCopy copy) {
     List<Segment> segments = new ArrayList<>(files.getSegments());

@@ -205,7 +205,8 @@ final class ArchiveSimulation {
     if (cluster.hasReadWrongClock) {
       isExact &=
           ranges.stream()
-              .allMatch(other -> RepeatedTimes.readAllPeriods(other.last()).findPeriod(timeMs).isEmpty());
+              .allMatch(
+                  other -> RepeatedTimes.readAllPeriods(other.last()).findPeriod(timeMs).isEmpty());
     }
     RestorePoint point =
         isExact ? RestorePoint.findAt(archive, timeMs) : RestorePoint.findLatest(archive);

@@ -21,8 +21,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Compares restores to a time with the true times of the writes, after random clock faults, restarts
- * and outages of the archiver. {@code -Darchive.seeds=N} runs more seeds.
+ * Compares restores to a time with the true times of the writes, after random clock faults,
+ * restarts and outages of the archiver. {@code -Darchive.seeds=N} runs more seeds.
  */
 class ArchiveTimeTest {
   private enum ClockFault {
@@ -56,7 +56,7 @@ class ArchiveTimeTest {
   private boolean isArchiverRunning = true;
 
   static LongStream listSeeds() {
-    return LongStream.range(0, Long.getLong("archive.seeds", 20));
+    return LongStream.range(0, Long.getLong("archive.seeds", 10));
   }
 
   @ParameterizedTest

@@ -12,9 +12,10 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
- * Decides what a response tells about the true time. Cluster time counts if a majority of the nodes'
- * clocks supports it. The archiver's wall clock alone never overrules it: it only vouches for an
- * unconfirmed time, and tells on which side of a step cluster time was wrong. Not thread-safe.
+ * Decides what a response tells about the true time. Cluster time counts if a majority of the
+ * nodes' clocks supports it. The archiver's wall clock alone never overrules it: it only vouches
+ * for an unconfirmed time, and tells on which side of a step cluster time was wrong. Not
+ * thread-safe.
  */
 final class ArchiveClock {
   private static final int MAX_STEP_COUNT = 16;
@@ -73,8 +74,8 @@ final class ArchiveClock {
   }
 
   /**
-   * Compares cluster time with the previous sample, and returns the time since which it was wrong if
-   * it has stepped.
+   * Compares cluster time with the previous sample, and returns the time since which it was wrong
+   * if it has stepped.
    *
    * @param completeTimeMs a time that precedes the previous sample
    */
@@ -114,7 +115,9 @@ final class ArchiveClock {
     return startMs;
   }
 
-  /** Returns the start of the last steps if {@code step} undoes them, and otherwise remembers it. */
+  /**
+   * Returns the start of the last steps if {@code step} undoes them, and otherwise remembers it.
+   */
   private OptionalLong matchStep(ClockState.Step step) {
     List<ClockState.Step> steps = new ArrayList<>(state.getStepsList());
     long sumMs = step.getSizeMs();

@@ -1,12 +1,11 @@
 package io.raftgraph.bulk.archive.backup;
 
-import java.util.function.LongSupplier;
-import io.raftgraph.bulk.archive.RepeatedTimes;
 import static java.util.Objects.requireNonNull;
 
 import io.raftgraph.bulk.BulkException;
 import io.raftgraph.bulk.archive.ChainReader;
 import io.raftgraph.bulk.archive.NodeCaller;
+import io.raftgraph.bulk.archive.RepeatedTimes;
 import io.raftgraph.bulk.archive.TaskRunner;
 import io.raftgraph.bulk.archive.store.ObjectStore;
 import io.raftgraph.engine.archive.proto.Chain;
@@ -24,6 +23,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -193,11 +193,13 @@ public final class Archiver {
       // The head names only the end of the last chain.
       ChainReader ended = chains.getLast();
       Increment end = writer.adoptLastIncrement(ended);
-      writer.updateChain(ended.chain().getId(), chain -> chain.setMinLastIncrement(end.getNumber()));
+      writer.updateChain(
+          ended.chain().getId(), chain -> chain.setMinLastIncrement(end.getNumber()));
       startChain(ended.chain().getNumber() + 1, end);
     }
     ChainReader last = writer.confirmManifest().listChains().getLast();
-    return new LogFollower(sources, writer, tasks, wallClockMs, last.chain(), writer.adoptLastIncrement(last));
+    return new LogFollower(
+        sources, writer, tasks, wallClockMs, last.chain(), writer.adoptLastIncrement(last));
   }
 
   /**
@@ -263,11 +265,14 @@ public final class Archiver {
             ErrorCode.NO_QUORUM, "shard " + source.getShard() + " has no majority");
     for (String address : sources.listAddresses(source.getShard())) {
       try {
-        ReadArchiveLogRequest request = ReadArchiveLogRequest.newBuilder().setSource(source).build();
+        ReadArchiveLogRequest request =
+            ReadArchiveLogRequest.newBuilder().setSource(source).build();
         ArchiveClock.Sample sample =
             ArchiveClock.Sample.measureCall(
                 wallClockMs,
-                () -> sources.callNode(address, ArchiveServiceGrpc.getReadArchiveLogMethod(), request));
+                () ->
+                    sources.callNode(
+                        address, ArchiveServiceGrpc.getReadArchiveLogMethod(), request));
         ReadArchiveLogResponse response = sample.response();
         if (response.getConfirmedTimeMs() > 0 && response.getEnd().getIndex() > 0) {
           return sample;

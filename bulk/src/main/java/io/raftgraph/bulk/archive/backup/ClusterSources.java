@@ -1,13 +1,12 @@
 package io.raftgraph.bulk.archive.backup;
 
-import io.raftgraph.engine.runtime.RecoveryPlans;
-import java.util.concurrent.ConcurrentSkipListMap;
 import static java.util.Objects.requireNonNull;
 
 import io.grpc.MethodDescriptor;
 import io.raftgraph.bulk.archive.NodeCaller;
 import io.raftgraph.bulk.archive.TaskRunner;
 import io.raftgraph.engine.archive.proto.Chain;
+import io.raftgraph.engine.runtime.RecoveryPlans;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ArchiveSource;
 import io.raftgraph.protocol.v1.ClusterMap;
@@ -23,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -74,7 +74,8 @@ final class ClusterSources {
         MAX_CONCURRENT_CALLS,
         address ->
             fetchMap(address, failure)
-                .filter(other -> map.getNodesCount() == 0 || other.getClusterId() == map.getClusterId())
+                .filter(
+                    other -> map.getNodesCount() == 0 || other.getClusterId() == map.getClusterId())
                 .ifPresent(other -> answers.put(address, other)));
     map =
         addresses.stream()
@@ -88,8 +89,8 @@ final class ClusterSources {
   }
 
   /**
-   * Returns whether each member of the plan of {@code chain} has left the cluster or runs without that
-   * plan. While one is only unreachable, the nodes that answer may be those that it replaced.
+   * Returns whether each member of the plan of {@code chain} has left the cluster or runs without
+   * that plan. While one is only unreachable, the nodes that answer may be those that it replaced.
    */
   boolean isPlanAbandoned(Chain chain) {
     Map<String, ClusterMap> answers = mapsByAddress;

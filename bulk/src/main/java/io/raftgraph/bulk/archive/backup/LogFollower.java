@@ -1,7 +1,5 @@
 package io.raftgraph.bulk.archive.backup;
 
-import java.util.function.LongSupplier;
-import io.raftgraph.protocol.v1.LogPoint;
 import io.raftgraph.bulk.BulkException;
 import io.raftgraph.bulk.archive.ChainReader;
 import io.raftgraph.bulk.archive.CutBuilder;
@@ -12,6 +10,7 @@ import io.raftgraph.engine.archive.proto.Increment;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ArchiveServiceGrpc;
 import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.v1.LogPoint;
 import io.raftgraph.protocol.v1.ReadArchiveLogRequest;
 import io.raftgraph.protocol.v1.ReadArchiveLogResponse;
 import io.raftgraph.protocol.wire.MalformedDataException;
@@ -22,6 +21,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -91,7 +91,12 @@ final class LogFollower {
   private long roundCount;
 
   LogFollower(
-      ClusterSources sources, ArchiveWriter writer, TaskRunner tasks, LongSupplier wallClockMs, Chain chain, Increment last) {
+      ClusterSources sources,
+      ArchiveWriter writer,
+      TaskRunner tasks,
+      LongSupplier wallClockMs,
+      Chain chain,
+      Increment last) {
     this.wallClockMs = wallClockMs;
     this.sources = sources;
     this.writer = writer;
@@ -181,7 +186,8 @@ final class LogFollower {
       ArchiveClock.Sample sample =
           ArchiveClock.Sample.measureCall(
               wallClockMs,
-              () -> sources.callNode(address, ArchiveServiceGrpc.getReadArchiveLogMethod(), request));
+              () ->
+                  sources.callNode(address, ArchiveServiceGrpc.getReadArchiveLogMethod(), request));
       readBytes.addAndGet(sample.response().getRecords().size());
       return new Result(shard, address, sample, null);
     } catch (RaftGraphException e) {
@@ -196,10 +202,12 @@ final class LogFollower {
   }
 
   /** Returns whether the replica has further entries. */
-  private boolean addResponse(int shard, ReadArchiveLogResponse response, ArchiveClock.Reading reading) {
+  private boolean addResponse(
+      int shard, ReadArchiveLogResponse response, ArchiveClock.Reading reading) {
     Group group = groups.get(shard);
     try {
-      periods.checkEntries(shard, cut.addRecords(shard, response.getRecords()), reading, getCompleteTimeMs());
+      periods.checkEntries(
+          shard, cut.addRecords(shard, response.getRecords()), reading, getCompleteTimeMs());
     } catch (CorruptFileException e) {
       throw new GapException("the log of shard " + shard + " was replaced: " + e.getMessage());
     } catch (MalformedDataException e) {

@@ -1,6 +1,5 @@
 package io.raftgraph.bulk.archive.backup;
 
-import java.util.stream.LongStream;
 import io.raftgraph.bulk.archive.ChainReader;
 import io.raftgraph.bulk.archive.CutBuilder;
 import io.raftgraph.bulk.archive.RepeatedTimes;
@@ -9,11 +8,12 @@ import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.engine.clock.HeldBackTimes;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.LongStream;
 
 /**
- * Collects the true times whose state the logged times do not identify. A period opens at a sign of a
- * wrong time, back to the time through which the archive was complete, and ends at the next reliable
- * reading. Not thread-safe.
+ * Collects the true times whose state the logged times do not identify. A period opens at a sign of
+ * a wrong time, back to the time through which the archive was complete, and ends at the next
+ * reliable reading. Not thread-safe.
  */
 final class UncertainPeriods {
   private static final long NONE = Long.MAX_VALUE;
@@ -23,7 +23,9 @@ final class UncertainPeriods {
   /** By group: the start of its open period, or {@link #NONE}. */
   private final long[] openStartsMs;
 
-  /** The same for a period in which the group's leader has logged that its time may be too early. */
+  /**
+   * The same for a period in which the group's leader has logged that its time may be too early.
+   */
   private final long[] heldBackStartsMs;
 
   private final long[] lastLoggedTimesMs;
@@ -72,7 +74,8 @@ final class UncertainPeriods {
       lastLoggedTimesMs[shard] = timeMs;
       long sinceMs = entry.heldBackSinceMs();
       if (sinceMs == 0
-          || (reading.isWitnessed() && !RepeatedTimes.isBackwardStep(reading.maxTimeMs(), timeMs))) {
+          || (reading.isWitnessed()
+              && !RepeatedTimes.isBackwardStep(reading.maxTimeMs(), timeMs))) {
         continue;
       }
       long startMs = Math.max(sinceMs, minStartMs);

@@ -19,7 +19,8 @@ public final class Promotions {
    * Throws if the archived cluster has served after {@code startTimeMs}, and has changed its graph
    * between the two points.
    */
-  public static void requireStoppedPrimary(RestorePoint earlier, RestorePoint later, long startTimeMs) {
+  public static void requireStoppedPrimary(
+      RestorePoint earlier, RestorePoint later, long startTimeMs) {
     if (later.timeMs() > startTimeMs && !listSequences(later).equals(listSequences(earlier))) {
       throw new BulkException(
           "the archived cluster still changed its graph at %s, so two clusters would accept writes; stop it, or cut its clients off and stop its 'raftgraph backup'"
@@ -32,12 +33,13 @@ public final class Promotions {
   }
 
   /**
-   * Returns the nodes of the promoted cluster. The absent ones of {@code standbyNodes} stay members if
-   * the replicas need their nodes or racks, and each group has a majority without them.
+   * Returns the nodes of the promoted cluster. The absent ones of {@code standbyNodes} stay members
+   * if the replicas need their nodes or racks, and each group has a majority without them.
    */
   public static List<NodeInfo> selectNodes(
       List<NodeInfo> presentNodes, List<NodeInfo> standbyNodes, int shardCount, int replicaCount) {
-    Set<Integer> presentIds = presentNodes.stream().map(NodeInfo::getId).collect(Collectors.toSet());
+    Set<Integer> presentIds =
+        presentNodes.stream().map(NodeInfo::getId).collect(Collectors.toSet());
     List<NodeInfo> allNodes =
         Stream.concat(
                 presentNodes.stream(),
@@ -49,7 +51,8 @@ public final class Promotions {
     if (!needsAbsentNodes || allNodes.size() < replicaCount) {
       return presentNodes;
     }
-    ClusterMap map = Restorer.createMap(allNodes, shardCount, replicaCount, new SplittableRandom(0));
+    ClusterMap map =
+        Restorer.createMap(allNodes, shardCount, replicaCount, new SplittableRandom(0));
     boolean hasMajorities =
         Stream.concat(Stream.of(map.getMetadataGroup()), map.getShardsList().stream())
             .allMatch(

@@ -37,7 +37,9 @@ public record RestorePoint(ChainReader chain, Increment last, List<LogPoint> end
     }
   }
 
-  /** Returns the range of {@code chain}, unless it is abandoned or has no restorable increment yet. */
+  /**
+   * Returns the range of {@code chain}, unless it is abandoned or has no restorable increment yet.
+   */
   public static Optional<TimeRange> findRange(ChainReader chain) {
     return chain
         .searchLast(chain.findLastPresentNumber(), _ -> true)

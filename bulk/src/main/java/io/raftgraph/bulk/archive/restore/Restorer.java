@@ -1,9 +1,5 @@
 package io.raftgraph.bulk.archive.restore;
 
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Stream;
-import io.raftgraph.protocol.RaftGraphException;
-import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.bulk.BulkException;
 import io.raftgraph.bulk.archive.Archive;
 import io.raftgraph.bulk.archive.ChainReader;
@@ -11,8 +7,10 @@ import io.raftgraph.bulk.archive.NodeCaller;
 import io.raftgraph.bulk.archive.TaskRunner;
 import io.raftgraph.engine.archive.proto.Chain;
 import io.raftgraph.engine.metadata.Placement;
+import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.BeginRestoreRequest;
 import io.raftgraph.protocol.v1.ClusterMap;
+import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.FinishRestoreRequest;
 import io.raftgraph.protocol.v1.NodeInfo;
 import io.raftgraph.raft.HistoryEpochs;
@@ -21,6 +19,8 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Stages the files of an archive on the empty nodes of a new cluster. */
 public final class Restorer {
@@ -44,7 +44,8 @@ public final class Restorer {
   private final RandomGenerator random;
 
   /**
-   * {@code map} is that of the new cluster. {@code getAddress} tells how to reach a node, or returns null for one that will join later.
+   * {@code map} is that of the new cluster. {@code getAddress} tells how to reach a node, or
+   * returns null for one that will join later.
    */
   public Restorer(
       NodeCaller caller,
@@ -166,7 +167,8 @@ public final class Restorer {
             .setRunNumber(nodes.getFirst().getRunNumber())
             .clearAssignsRunNumber()
             .build();
-    tasks.runForEach(nodes.subList(1, nodes.size()), nodes.size(), node -> node.beginSession(request));
+    tasks.runForEach(
+        nodes.subList(1, nodes.size()), nodes.size(), node -> node.beginSession(request));
   }
 
   void checkSessions() {

@@ -87,7 +87,8 @@ final class TargetNode {
   void beginSession(BeginRestoreRequest request) {
     DescribeRestoreResponse files =
         callNode(
-            NodeServiceGrpc.getBeginRestoreMethod(), request.toBuilder().addAllShards(shards).build());
+            NodeServiceGrpc.getBeginRestoreMethod(),
+            request.toBuilder().addAllShards(shards).build());
     setProgress(files.getShardsList());
     runNumber = files.getRunNumber();
     sessionId = request.getSessionId();

@@ -45,8 +45,8 @@ public interface ObjectStore extends AutoCloseable {
   void prepareWrites();
 
   /**
-   * Discards the uploads that were unfinished at {@link #prepareWrites}, unless that has done so. Call
-   * it only once no other writer can be using them.
+   * Discards the uploads that were unfinished at {@link #prepareWrites}, unless that has done so.
+   * Call it only once no other writer can be using them.
    */
   default void discardEarlierUploads() {}
 

@@ -1,20 +1,17 @@
 package io.raftgraph.bulk.archive.store;
 
-import java.time.Duration;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import io.raftgraph.bulk.archive.ArchiveFormat;
-import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
-import software.amazon.awssdk.services.s3.model.PutObjectRequest;
-import software.amazon.awssdk.utils.Md5Utils;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.raftgraph.bulk.BulkException;
+import io.raftgraph.bulk.archive.ArchiveFormat;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +20,7 @@ import software.amazon.awssdk.auth.credentials.AwsCredentialsProviderChain;
 import software.amazon.awssdk.auth.credentials.EnvironmentVariableCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.ProfileCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.SystemPropertyCredentialsProvider;
+import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
@@ -38,9 +36,11 @@ import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
+import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.services.s3.model.S3Error;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
+import software.amazon.awssdk.utils.Md5Utils;
 
 /** Stores the objects below a prefix of an S3 bucket. It contacts no address but the endpoint. */
 public final class S3Store implements ObjectStore {
@@ -49,7 +49,10 @@ public final class S3Store implements ObjectStore {
   /** S3 allows 10,000 parts, so an object may have 156 GiB. */
   private static final int PART_BYTES = 16 << 20;
 
-  /** An upload's socket has no timeout of its own. Each attempt gets this, and the time of its bytes. */
+  /**
+   * An upload's socket has no timeout of its own. Each attempt gets this, and the time of its
+   * bytes.
+   */
   private static final Duration MIN_UPLOAD_TIMEOUT = Duration.ofSeconds(30);
 
   private static final int MIN_UPLOAD_BYTES_PER_SECOND = 256 << 10;
@@ -138,7 +141,8 @@ public final class S3Store implements ObjectStore {
   @Override
   public boolean createObject(String key, byte[] content) {
     try {
-      client.putObject(createPutRequest(key, content).ifNoneMatch("*").build(), RequestBody.fromBytes(content));
+      client.putObject(
+          createPutRequest(key, content).ifNoneMatch("*").build(), RequestBody.fromBytes(content));
       return true;
     } catch (SdkException e) {
       if (hasStatus(e, PRECONDITION_FAILED)) {
@@ -153,7 +157,8 @@ public final class S3Store implements ObjectStore {
     callServer(
         key,
         () ->
-            client.putObject(createPutRequest(key, content).build(), RequestBody.fromBytes(content)));
+            client.putObject(
+                createPutRequest(key, content).build(), RequestBody.fromBytes(content)));
   }
 
   private PutObjectRequest.Builder createPutRequest(String key, byte[] content) {
@@ -220,8 +225,10 @@ public final class S3Store implements ObjectStore {
                                   .bucket(bucket)
                                   .key(prefix + key)
                                   .uploadId(uploadId)
-                                  .partNumber(number).contentMD5(computeMd5(content)).overrideConfiguration(createUploadTimeout(content)),
- RequestBody.fromBytes(content)))
+                                  .partNumber(number)
+                                  .contentMD5(computeMd5(content))
+                                  .overrideConfiguration(createUploadTimeout(content)),
+                          RequestBody.fromBytes(content)))
               .eTag();
       parts.add(CompletedPart.builder().partNumber(number).eTag(tag).build());
       buffer.reset();
@@ -329,7 +336,8 @@ public final class S3Store implements ObjectStore {
 
   private void abortUpload(String fullKey, String uploadId) {
     try {
-      client.abortMultipartUpload(request -> request.bucket(bucket).key(fullKey).uploadId(uploadId));
+      client.abortMultipartUpload(
+          request -> request.bucket(bucket).key(fullKey).uploadId(uploadId));
     } catch (SdkException e) {
       if (!hasStatus(e, NOT_FOUND)) {
         throw convertFailure("", e);
