@@ -18,14 +18,15 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Under payment load, crashes a node that serves consumers of all shards, and later restarts all of
- * them at once. A tenth of them were stopped for longer than retention, and a fifth for a fifth of
- * the run.
+ * them at once. A fifth of them were stopped for longer than retention, and half of those then read
+ * snapshots. The others stop one after another, so their tokens have different ages.
  */
 public final class ReconnectBenchmark {
   private static final int CRASH_PERCENT = 20;
@@ -42,8 +43,8 @@ public final class ReconnectBenchmark {
   private final Schedule schedule;
   private final List<TrackedConsumer> consumers;
   private final List<TrackedConsumer> expiredConsumers;
+  private final List<TrackedConsumer> snapshotConsumers;
   private final List<TrackedConsumer> validConsumers;
-  private final List<TrackedConsumer> behindConsumers;
   private long crashSilenceMs;
   private long stormResumeMs;
   private @Nullable Long catchUpMs;
@@ -62,8 +63,9 @@ public final class ReconnectBenchmark {
             .limit(consumerCount)
             .toList();
     expiredConsumers = consumers.subList(0, consumerCount / 10);
-    validConsumers = consumers.subList(expiredConsumers.size(), consumerCount);
-    behindConsumers = validConsumers.subList(0, consumerCount / 5);
+    snapshotConsumers = consumers.subList(expiredConsumers.size(), 2 * expiredConsumers.size());
+    snapshotConsumers.forEach(TrackedConsumer::enableResets);
+    validConsumers = consumers.subList(2 * expiredConsumers.size(), consumerCount);
   }
 
   /** Returns the {@code log.retention.time} for a run of {@code duration}. */
@@ -77,14 +79,12 @@ public final class ReconnectBenchmark {
       try (ClientGroup clients = connectClients()) {
         startConsumers(clients);
         stopConsumers(expiredConsumers);
+        stopConsumers(snapshotConsumers);
         run = session.startRun(schedule);
         session.getCpuPlan().isolateClients(session.getRequestClients());
         crashNode(run);
-        run.waitUntil(Duration.ofSeconds(getSecond(BEHIND_STOP_PERCENT)));
-        stopConsumers(behindConsumers);
-        run.waitUntil(Duration.ofSeconds(getSecond(STORM_PERCENT)));
+        stopValidConsumersInTurn(run);
         session.reportProgress("Reconnecting all consumers");
-        stopConsumers(validConsumers);
       }
       runStorm(run, stormClients);
       PaymentRun.Result result = run.awaitResult();
@@ -106,6 +106,21 @@ public final class ReconnectBenchmark {
                 .mapToLong(TrackedConsumer::getMaxSilenceNs)
                 .max()
                 .orElseThrow());
+  }
+
+  /** Returns at the time of the storm. */
+  private void stopValidConsumersInTurn(PaymentRun run) throws InterruptedException {
+    Duration start = Duration.ofSeconds(getSecond(BEHIND_STOP_PERCENT));
+    Duration end = Duration.ofSeconds(getSecond(STORM_PERCENT));
+    Duration interval = end.minus(start).dividedBy(validConsumers.size());
+    try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (int index = 0; index < validConsumers.size(); index++) {
+        run.waitUntil(start.plus(interval.multipliedBy(index)));
+        executor.execute(validConsumers.get(index).getConsumer()::close);
+      }
+    }
+    stopConsumers(validConsumers);
+    run.waitUntil(end);
   }
 
   private void runStorm(PaymentRun run, ClientGroup clients) throws InterruptedException {
@@ -149,16 +164,19 @@ public final class ReconnectBenchmark {
     long[] sequences = getLastSequences();
     Duration deadline = schedule.getMeasuredTime().plus(TIMEOUT);
     for (TrackedConsumer consumer : validConsumers) {
-      while (!consumer.hasReached(sequences)
-          && findFailure(consumer) == null
-          && schedule.getMeasuredTime().compareTo(deadline) < 0) {
-        Thread.sleep(POLL_INTERVAL);
-      }
+      waitUntil(() -> consumer.hasReached(sequences) || findFailure(consumer) != null, deadline);
       if (!consumer.hasReached(sequences) || findFailure(consumer) != null) {
         violations.addViolation(
             "a valid consumer did not reach the end; its failure: " + findFailure(consumer));
       } else if (!Arrays.equals(consumer.getHashes(), validConsumers.getFirst().getHashes())) {
         violations.addViolation("two consumers received different changes");
+      }
+    }
+    for (TrackedConsumer consumer : snapshotConsumers) {
+      waitUntil(() -> consumer.hasRecovered(sequences) || findFailure(consumer) != null, deadline);
+      if (!consumer.hasRecovered(sequences) || findFailure(consumer) != null) {
+        violations.addViolation(
+            "a consumer did not advance in its snapshots; its failure: " + findFailure(consumer));
       }
     }
     for (TrackedConsumer consumer : expiredConsumers) {
@@ -168,6 +186,12 @@ public final class ReconnectBenchmark {
       }
     }
     consumers.forEach(consumer -> consumer.getConsumer().close());
+  }
+
+  private void waitUntil(BooleanSupplier condition, Duration deadline) throws InterruptedException {
+    while (!condition.getAsBoolean() && schedule.getMeasuredTime().compareTo(deadline) < 0) {
+      Thread.sleep(POLL_INTERVAL);
+    }
   }
 
   private ReconnectReport createReport(PaymentRun.Result result) {
@@ -194,8 +218,9 @@ public final class ReconnectBenchmark {
         catchUpMs,
         schedule.getRate(),
         consumers.size(),
-        behindConsumers.size(),
+        validConsumers.size(),
         expiredConsumers.size(),
+        snapshotConsumers.size(),
         session.getOptions().seed(),
         Period.summarize(result, 0, getSecond(CRASH_PERCENT)),
         Period.summarize(result, getSecond(CRASH_PERCENT), getSecond(STEADY_PERCENT)),

@@ -31,6 +31,7 @@ public record ReconnectReport(
     int consumerCount,
     int behindConsumerCount,
     int expiredConsumerCount,
+    int snapshotConsumerCount,
     long seed,
     Period beforeCrash,
     Period crash,

@@ -7,7 +7,9 @@ import io.raftgraph.bench.payments.SessionOptions;
 import io.raftgraph.bench.reconnect.ReconnectBenchmark;
 import io.raftgraph.bench.reconnect.ReconnectReport;
 import io.raftgraph.engine.retention.RetentionSettings;
+import io.raftgraph.engine.stream.StreamSettings;
 import io.raftgraph.protocol.v1.Change;
+import io.raftgraph.server.config.ServerSettings;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -64,6 +66,9 @@ final class ReconnectCommand implements Callable<Integer> {
     Schedule schedule = createSchedule(profile.getProfile());
     profile.launcher.settings.putIfAbsent(
         RetentionSettings.TIME.key(), ReconnectBenchmark.getRetention(duration).toMillis() + "ms");
+    // As after an outage of minutes, most tokens precede the entries that nodes keep in memory.
+    profile.launcher.settings.putIfAbsent(StreamSettings.CACHE_SIZE.key(), "8MiB");
+    profile.launcher.settings.putIfAbsent(ServerSettings.EVENT_LOOPS.key(), "2");
     SessionOptions options = profile.createSessionOptions(output);
     // One more consumer records the changes for the answer checker.
     SessionOptions liveOptions = options.withConsumers(1, 1);

@@ -17,6 +17,7 @@ class ReconnectBenchmarkIT {
 
     assertThat(report.get("violations")).isEmpty();
     assertThat(report.get("expired_consumer_count").asInt()).isEqualTo(1);
+    assertThat(report.get("snapshot_consumer_count").asInt()).isEqualTo(1);
     assertThat(report.get("resume_max_ms").asLong()).isPositive();
   }
 }
