@@ -227,14 +227,11 @@ public final class ArchiveEndpoints {
 
   private static void submitRead(
       BackgroundQueue queue, long byteCount, SourceCall call, Runnable read) {
-    EngineLoop loop = call.getReplica().getLoop();
-    queue.submitTask(loop, byteCount, read);
-    loop.schedule(
+    queue.submitTaskWithTimeout(
+        call.getReplica().getLoop(),
+        byteCount,
+        read,
         MAX_QUEUE_TIME_NS,
-        () -> {
-          if (queue.cancelTask(read)) {
-            call.fail(ErrorCode.OVERLOADED, "has spent its share of backup.rate");
-          }
-        });
+        () -> call.fail(ErrorCode.OVERLOADED, "has spent its share of backup.rate"));
   }
 }

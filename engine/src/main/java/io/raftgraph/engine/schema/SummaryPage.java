@@ -80,7 +80,7 @@ final class SummaryPage {
   }
 
   private void submitSlice() {
-    queue.submitTask(replica.getLoop(), 0, this::runSlice);
+    queue.submitCall(replica.getLoop(), 0, caller, this::runSlice);
   }
 
   private void runSlice() {

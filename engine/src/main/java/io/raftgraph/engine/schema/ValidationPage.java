@@ -74,7 +74,7 @@ final class ValidationPage {
   }
 
   private void submitSlice() {
-    queue.submitTask(leader.getLoop(), 0, this::runSlice);
+    queue.submitCall(leader.getLoop(), 0, caller, this::runSlice);
   }
 
   private void runSlice() {

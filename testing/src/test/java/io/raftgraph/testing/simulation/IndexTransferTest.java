@@ -4,16 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raftgraph.client.Elements;
 import io.raftgraph.client.Mutations;
+import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.protocol.v1.ApplySchemaRequest;
 import io.raftgraph.protocol.v1.Mutation;
+import io.raftgraph.protocol.v1.TraversalIndexStatus;
 import java.time.Duration;
 import java.util.Base64;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** A build of the index ends although one page of every shard takes longer than any timeout. */
+/** A build of the index ends however slowly its pages arrive. */
 class IndexTransferTest {
   private static final int SHARD_COUNT = 32;
   private static final int VALUE_BYTES = 8 << 10;
@@ -42,6 +45,43 @@ class IndexTransferTest {
     try (BlockingCluster cluster = createCluster(settings)) {
       assertBuildEnds(cluster, Duration.ofSeconds(2 * LOG_BYTES / BYTES_PER_SECOND));
     }
+  }
+
+  @Test
+  void copyOfASnapshotOutlastsTheCheckpointsOfItsShard() {
+    try (IndexedCluster indexed =
+        new IndexedCluster(Map.of("index.page.size", "8KiB", "index.build.rate", "32KiB"))) {
+      BlockingCluster cluster = indexed.cluster;
+      cluster.write(IntStream.range(0, 60).mapToObj(IndexTransferTest::createEdge).toList());
+      checkpointAllShards(cluster, 0);
+      var _ =
+          cluster.send(1, ApplySchemaRequest.newBuilder().setSchema(IndexedCluster.SCHEMA).build());
+
+      for (int second = 1; second <= 40; second++) {
+        checkpointAllShards(cluster, second);
+      }
+
+      assertThat(indexed.getCount("snapshot.copies")).isEqualTo(BlockingCluster.SHARD_COUNT);
+      assertThat(indexed.getStatus().getState()).isEqualTo(TraversalIndexStatus.State.READY);
+    }
+  }
+
+  /** Takes one second. */
+  private static void checkpointAllShards(BlockingCluster cluster, int count) {
+    for (int shard = 0; shard < BlockingCluster.SHARD_COUNT; shard++) {
+      cluster.write(
+          List.of(
+              Mutations.putVertex(
+                  BlockingCluster.findVertex("account", shard), Map.of("count", count))));
+      int leaderId = cluster.findLeader(shard).orElseThrow();
+      Replica leader = cluster.getReplica(leaderId, shard);
+      cluster
+          .cluster
+          .getMachine(leaderId)
+          .process
+          .runOnLoop(leader.getLoop(), leader::requestCheckpoint);
+    }
+    cluster.runFor(Duration.ofSeconds(1));
   }
 
   private static BlockingCluster createCluster(Map<String, String> settings) {

@@ -25,11 +25,12 @@ import io.raftgraph.storage.file.CorruptFileException;
 import io.raftgraph.storage.segment.SegmentLog;
 import io.raftgraph.storage.segment.SegmentRange;
 import java.time.Duration;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /**
- * Answers the calls of index nodes for pages of logs and snapshots, in the background. Nothing is
- * pinned between pages: an index whose snapshot or log disappears starts again. Owned by one loop.
+ * Answers the calls of index nodes for pages of logs and snapshots, in the background. The log is
+ * not pinned between pages: an index whose next entries disappear starts again. Owned by one loop.
  */
 public final class HistoryHandler {
   /** A build has an eighth of the rate under live load, and regains that much in this time. */
@@ -39,6 +40,7 @@ public final class HistoryHandler {
   private final FeedSource source;
   private final int pageBytes;
   private final PageReader pages;
+  private final CopiedSnapshots snapshots;
 
   /** Live reads may wait for the log pages of a ready index, so these do not yield to them. */
   private final BackgroundQueue urgentQueue;
@@ -48,6 +50,7 @@ public final class HistoryHandler {
 
   private HistoryHandler(
       EngineLoop loop,
+      Replicas replicas,
       FeedSource source,
       BackgroundQueue urgentQueue,
       BackgroundQueue buildQueue,
@@ -58,6 +61,7 @@ public final class HistoryHandler {
     this.buildQueue = buildQueue;
     this.pageBytes = pageBytes;
     pages = new PageReader(pageBytes);
+    snapshots = new CopiedSnapshots(loop, replicas);
   }
 
   /** All loops share {@code bytesPerSecond}, because the requested shards are spread unevenly. */
@@ -74,8 +78,9 @@ public final class HistoryHandler {
         scheduler.createQueue(BackgroundScheduler.Priority.CATCH_UP, bytesPerSecond);
     buildQueue.setRateGrowth(RATE_GROWTH_PERIOD, bytesPerSecond);
     for (EngineLoop loop : node.getLoops()) {
-      HistoryHandler handler = new HistoryHandler(loop, source, urgentQueue, buildQueue, pageBytes);
       Replicas loopReplicas = replicas.get(loop);
+      HistoryHandler handler =
+          new HistoryHandler(loop, loopReplicas, source, urgentQueue, buildQueue, pageBytes);
       loopReplicas.registerCallHandler(MessageType.READ_INDEX_LOG, handler::onLogRequest);
       loopReplicas.registerCallHandler(MessageType.READ_INDEX_SNAPSHOT, handler::onSnapshotRequest);
     }
@@ -110,7 +115,7 @@ public final class HistoryHandler {
           request.isUrgent() ? () -> {} : loop.getNode().getPlatform()::yieldBackgroundTask;
       read.run(
           () -> pages.readEntries(log, requested, request.index(), appliedIndex, yieldCpu),
-          () -> {});
+          _ -> {});
     }
   }
 
@@ -131,15 +136,25 @@ public final class HistoryHandler {
   }
 
   private void readSnapshot(Read read, Replica replica, SnapshotRequest request) {
-    SnapshotId id = replica.getAppliedState().getSnapshotId();
-    if (request.rowPosition().length > 0 && id.index() != request.snapshotIndex()) {
+    int nodeId = read.caller.getNodeId();
+    CopiedSnapshots.Copy copy =
+        request.rowPosition().length == 0
+            ? snapshots.startCopy(replica, nodeId)
+            : snapshots.continueCopy(replica, nodeId, request.snapshotIndex());
+    if (copy == null) {
       read.refuse(SnapshotRequest.SNAPSHOT_REPLACED);
       return;
     }
     IndexLayout requested = compileLayout(request.layout());
-    Snapshot snapshot = replica.getState().getGraph().getSnapshot().retain();
+    Snapshot snapshot = copy.snapshot().retain();
     read.run(
-        () -> pages.readRows(snapshot, id, requested, request.rowPosition()), snapshot::release);
+        () -> pages.readRows(snapshot, copy.id(), requested, request.rowPosition()),
+        readBytes -> {
+          snapshot.release();
+          if (readBytes < pageBytes) {
+            snapshots.endCopy(copy);
+          }
+        });
   }
 
   private IndexLayout compileLayout(Schema schema) {
@@ -182,7 +197,8 @@ public final class HistoryHandler {
           });
     }
 
-    void run(Supplier<PageReader.Page> readPage, Runnable onEnded) {
+    /** {@code onEnded} gets the page's cost, or 0 after a failure. */
+    void run(Supplier<PageReader.Page> readPage, LongConsumer onEnded) {
       boolean isRemote =
           !loop.getTopology().listNodesOnHostOf(loop.getNodeId()).contains(caller.getNodeId());
       replica
@@ -194,12 +210,12 @@ public final class HistoryHandler {
                     PageCodec.encodePage(page.content(), isRemote), page.readBytes());
               },
               reply -> {
-                onEnded.run();
+                onEnded.accept(reply.readBytes());
                 caller.reply().writeRaw(reply.content().array(), 0, reply.content().size());
                 queue.correctTaskBytes(loop, pageBytes, reply.readBytes());
               },
               failure -> {
-                onEnded.run();
+                onEnded.accept(0);
                 // Damage counts as a missing range, because a snapshot may be all that is left.
                 refuse(
                     failure instanceof RaftGraphException || failure instanceof CorruptFileException
