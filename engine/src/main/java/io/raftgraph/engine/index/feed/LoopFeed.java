@@ -51,12 +51,13 @@ public final class LoopFeed {
 
   private void startBuilds() {
     // A copy mostly waits for round trips and for its source's rate, so each node can serve one.
+    // The loops divide that limit as they do the shards, or the fullest would need another round.
     int maxCopyCount =
         Math.max(
             MIN_COPY_LIMIT,
             Math.ceilDiv(
-                loop.getTopology().getClusterMap().getNodesCount(),
-                loop.getNode().getLoops().size()));
+                loop.getTopology().getClusterMap().getNodesCount() * suppliers.size(),
+                live.getIndex().getShardCount()));
     for (PartSupplier supplier : List.copyOf(suppliers)) {
       if (!live.isFed() || !supplier.needsBuild()) {
         continue;

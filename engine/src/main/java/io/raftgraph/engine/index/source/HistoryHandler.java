@@ -20,7 +20,6 @@ import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.Schema;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.raft.HistoryEpochs;
-import io.raftgraph.storage.SnapshotId;
 import io.raftgraph.storage.file.CorruptFileException;
 import io.raftgraph.storage.segment.SegmentLog;
 import io.raftgraph.storage.segment.SegmentRange;
