@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { createServer } from "node:http";
 import { after, before, describe, test } from "node:test";
-import { launchBrowser, startDemo, startSecureNode } from "./fixtures.js";
+import { launchBrowser, startDemo, startRelay, startSecureNode } from "./fixtures.js";
 
 const MARKUP = '<img src=x onerror="document.title=1"><b>bold</b>';
 
@@ -94,6 +94,65 @@ describe("on the demo's cluster, which has no tokens", () => {
 
     assert.equal(await page.locator("#nodes tbody tr").filter({ hasText: "up" }).count(), 3);
     assert.equal(await page.locator("#shards tbody tr").count(), 12);
+  });
+
+  test("a statement that the browser sends again writes once", async (context) => {
+    const relay = await startRelay(demo.url);
+    context.after(relay.stop);
+    const page = await openPage(context, relay.url);
+    await page.check("#allow-writes");
+    await runQuery(page, "CREATE (:wallet {key: 'w', balance: 0})", "vertices created: 1");
+
+    relay.dropNextResponse();
+    await runQuery(
+      page,
+      "MATCH (w:wallet {key: 'w'}) SET w.balance = w.balance + 500",
+      /earlier attempt|may have been applied|properties set/,
+    );
+
+    await runQuery(page, "MATCH (w:wallet {key: 'w'}) RETURN w.balance", "1 row");
+    assert.equal(await page.textContent("#table-view td"), "500");
+  });
+
+  test("a double click on Run writes once", async (context) => {
+    const page = await openPage(context, demo.url);
+    await page.check("#allow-writes");
+    await runQuery(page, "CREATE (:clicked)", "vertices created: 1");
+
+    await page.mouse.down({ clickCount: 2 });
+    await page.mouse.up({ clickCount: 2 });
+
+    await runQuery(page, "MATCH (v:clicked) RETURN count(v)", "1 row");
+    assert.equal(await page.textContent("#table-view td"), "1");
+  });
+
+  test("Cancel ends a statement between its batches", async (context) => {
+    const queryRows = async (statement) => {
+      const body = JSON.stringify({ statement });
+      return (await (await fetch(`${demo.url}v1/cypher`, { method: "POST", body })).json()).rows;
+    };
+    const readCount = async () =>
+      (await queryRows("MATCH (c:counter {key: 'c'}) RETURN c.n"))[0][0];
+    await queryRows("CREATE (:counter {key: 'c', n: 0})");
+    const relay = await startRelay(demo.url);
+    context.after(relay.stop);
+    const page = await openPage(context, relay.url);
+    await page.check("#allow-writes");
+    await runQuery(
+      page,
+      "MATCH (c:counter {key: 'c'}) UNWIND range(1, 100000) AS i CALL (c) { SET c.n = c.n + 1 } IN TRANSACTIONS OF 1 ROW",
+      "Running",
+    );
+    while ((await readCount()) === 0);
+
+    await Promise.all([relay.waitForClose(), page.click("#cancel")]);
+    const cancelledCount = await readCount();
+
+    const listReads = async () =>
+      (await fetch(`${demo.url}v1/list_reads`, { method: "POST", body: "{}" })).text();
+    while ((await listReads()).includes("UNWIND"));
+    // Another event loop may serve the read before the node sees the close.
+    assert.ok((await readCount()) - cancelledCount <= 20);
   });
 
   test("a page of another origin can neither write nor frame the console", async (context) => {
@@ -217,6 +276,44 @@ describe("with TLS and tokens", () => {
     await waitForText(page, "#changes", "device:d2");
     await page.click("#stop");
     await waitForText(page, "#stream-status", "Stopped after 2 changes");
+  });
+
+  test("a stream that starts late says that it may omit changes", async (context) => {
+    const page = await openPage(context, `${node.url}#stream`, node.rootToken);
+    await page.context().setOffline(true);
+    await page.click("#follow");
+    await waitForText(page, "#stream-status", /…/);
+
+    await page.context().setOffline(false);
+
+    await waitForText(page, "#stream-status", "Following");
+    assert.match(await page.textContent("#stream-status"), /may be missing/);
+  });
+
+  test("the running query under the pointer stays there when another ends", async (context) => {
+    const page = await openPage(context, node.url, node.rootToken);
+    const runaway = "UNWIND range(1, 100000) AS a UNWIND range(1, 100000) AS b RETURN sum(a % b)";
+    const queryPages = [];
+    await page.click("text=Cluster");
+    for (const name of ["first", "second", "third"]) {
+      queryPages.push(await openPage(context, node.url, node.rootToken));
+      await queryPages.at(-1).fill("#statement", `${runaway} AS ${name}`);
+    }
+    for (const queryPage of queryPages) {
+      await queryPage.click("#run");
+    }
+    await waitForText(page, "#reads", /first.*second.*third/);
+    await page.locator("#reads tr", { hasText: "second" }).getByRole("button").hover();
+
+    await queryPages[0].click("#cancel");
+    await page
+      .locator("#reads tr", { hasText: "AS first", hasNotText: "ended" })
+      .waitFor({ state: "detached" });
+    await page.mouse.down();
+    await page.mouse.up();
+
+    await waitForText(queryPages[1], "#query-status", "CANCELLED");
+    assert.equal(await queryPages[2].textContent("#query-status"), "Running…");
   });
 
   test("the cluster page shows a group's lag, and cancels a running query", async (context) => {

@@ -1,8 +1,9 @@
 // Starts the product and a browser for the tests. RAFTGRAPH and CHROMIUM override their commands.
 
 import { execFileSync, spawn } from "node:child_process";
-import { once } from "node:events";
+import { EventEmitter, once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { connect, createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
@@ -61,4 +62,41 @@ export function startSecureNode() {
   };
   const url = `https://127.0.0.1:${BASE_PORT + 1}/`;
   return { url, rootToken, runCommand, startNode, stopNode, destroy };
+}
+
+/** Relays TCP to the host of `url`. After `dropNextResponse`, it closes a connection instead of one response. */
+export async function startRelay(url) {
+  const { hostname, port } = new URL(url);
+  const sockets = new Set();
+  const closures = new EventEmitter();
+  let dropsResponse = false;
+  const server = createServer((client) => {
+    const upstream = connect(port, hostname);
+    for (const socket of [client, upstream]) {
+      sockets.add(socket);
+      socket
+        .on("error", () => {})
+        .on("close", () => [client, upstream].map((end) => end.destroy()));
+    }
+    upstream.on("close", () => closures.emit("close"));
+    client.pipe(upstream, { end: false });
+    upstream.on("data", (data) => {
+      if (dropsResponse) {
+        dropsResponse = false;
+        client.destroy();
+      } else {
+        client.write(data);
+      }
+    });
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  return {
+    url: `http://127.0.0.1:${server.address().port}/`,
+    dropNextResponse: () => (dropsResponse = true),
+    waitForClose: () => once(closures, "close"),
+    stop: () => {
+      server.close();
+      sockets.forEach((socket) => socket.destroy());
+    },
+  };
 }

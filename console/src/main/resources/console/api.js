@@ -75,7 +75,7 @@ export async function sendRequest(path, body, signal) {
  */
 
 /**
- * @param {{statement: string, read_only: boolean, parameters?: object}} request
+ * @param {{statement: string, read_only: boolean, request_id?: string, parameters?: object}} request
  * @param {AbortSignal} [signal]
  * @returns {Promise<CypherResult>}
  */

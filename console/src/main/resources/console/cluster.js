@@ -27,6 +27,13 @@ const MAX_READ_COUNT = 50;
 /** @type {Set<() => void>} */
 const wakeUps = new Set();
 
+const readTable = createTable(["Node", "Principal", "Age, ms", "Edges", "Query", ""], []);
+const readNotices = createElement("div");
+const readView = createElement("div", readTable, readNotices);
+
+/** @type {Map<string, HTMLTableRowElement>} */
+const readRowsById = new Map();
+
 export function initializeClusterPage() {
   refreshRepeatedly(["problems", "nodes", "shards"], renderStatus, REFRESH_INTERVAL_MS);
   refreshRepeatedly(["groups"], renderGroups, GROUP_REFRESH_INTERVAL_MS);
@@ -57,9 +64,13 @@ async function refreshRepeatedly(ids, render, intervalMs) {
           return message;
         }),
       );
-      ids.forEach((id, index) =>
-        getElement(id, HTMLElement).replaceChildren(createElement("div", contents[index])),
-      );
+      ids.forEach((id, index) => {
+        const [container, content] = [getElement(id, HTMLElement), contents[index]];
+        // Moving an element would drop its focus, and a click in progress.
+        if (!(content instanceof Node && container.contains(content))) {
+          container.replaceChildren(createElement("div", content));
+        }
+      });
     }
     setTimeout(wakeUp, intervalMs);
     await promise;
@@ -169,14 +180,7 @@ async function renderReads() {
   const { reads, total_count, unreachable_nodes } = await callMethod("list_reads", {
     limit: MAX_READ_COUNT,
   });
-  const rows = reads.map((read) => [
-    read.node,
-    read.principal,
-    read.age_ms,
-    read.edges_examined,
-    read.statement ?? `${read.method} ${read.start ? `${read.start.label}:${read.start.key}` : ""}`,
-    createCancelButton(read.id),
-  ]);
+  updateReadRows(reads);
   const notices = [
     ...(total_count > reads.length
       ? [`The oldest ${reads.length} of ${total_count} are shown.`]
@@ -185,7 +189,51 @@ async function renderReads() {
       (node) => `The queries of node ${node} are missing, because it did not answer.`,
     ),
   ];
-  return [createList(["Node", "Principal", "Age, ms", "Edges", "Query", ""], rows, notices)];
+  readTable.hidden = readRowsById.size === 0;
+  readNotices.replaceChildren(
+    ...[...(readTable.hidden ? ["None."] : []), ...notices].map((text) => createElement("p", text)),
+  );
+  return [readView];
+}
+
+/**
+ * While the pointer is on the table, no row moves: otherwise a click could cancel another query.
+ *
+ * @param {Read[]} reads
+ */
+function updateReadRows(reads) {
+  for (const [id, row] of readRowsById) {
+    if (reads.some((read) => read.id === id)) {
+      continue;
+    }
+    if (readTable.matches(":hover")) {
+      row.cells[2].textContent = "ended";
+    } else {
+      row.remove();
+      readRowsById.delete(id);
+    }
+  }
+  for (const read of reads) {
+    if (!readRowsById.has(read.id) && readRowsById.size >= 2 * MAX_READ_COUNT) {
+      break;
+    }
+    const row = readRowsById.get(read.id) ?? addReadRow(read);
+    row.cells[2].textContent = String(read.age_ms);
+    row.cells[3].textContent = String(read.edges_examined);
+  }
+}
+
+/**
+ * @param {Read} read
+ * @returns {HTMLTableRowElement}
+ */
+function addReadRow({ id, node, principal, statement, method, start }) {
+  const query = statement ?? `${method} ${start ? `${start.label}:${start.key}` : ""}`;
+  const cells = [node, principal, "", "", query, createCancelButton(id)];
+  const row = createElement("tr", ...cells.map((cell) => createElement("td", cell)));
+  readTable.tBodies[0].append(row);
+  readRowsById.set(id, row);
+  return row;
 }
 
 /**

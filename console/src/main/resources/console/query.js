@@ -9,6 +9,9 @@ import { collectElements, formatValue } from "./values.js";
 
 const MAX_ROW_COUNT = 1000;
 
+/** A fast statement ends between the clicks of a double click. */
+const DOUBLE_CLICK_MS = 500;
+
 const form = getElement("query-form", HTMLFormElement);
 const statement = getElement("statement", HTMLTextAreaElement);
 const runButton = getElement("run", HTMLButtonElement);
@@ -17,8 +20,21 @@ const graphChoice = getElement("show-graph", HTMLInputElement);
 const tableChoice = getElement("show-table", HTMLInputElement);
 const tableView = getElement("table-view", HTMLElement);
 const status = getElement("query-status", HTMLElement);
+const allowWrites = getElement("allow-writes", HTMLInputElement);
+
+/** The last statement that was allowed to write. */
+let lastWrite = { text: "", startMs: -Infinity };
 
 export function initializeQueryPage() {
+  runButton.addEventListener("click", (event) => {
+    const isRepeat =
+      event.detail > 1 ||
+      (statement.value === lastWrite.text &&
+        performance.now() - lastWrite.startMs < DOUBLE_CLICK_MS);
+    if (isRepeat && allowWrites.checked) {
+      event.preventDefault();
+    }
+  });
   form.addEventListener("submit", (event) => {
     event.preventDefault();
     runStatement();
@@ -27,7 +43,9 @@ export function initializeQueryPage() {
   statement.addEventListener("keydown", (event) => {
     if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) {
       event.preventDefault();
-      runButton.click();
+      if (!event.repeat) {
+        runButton.click();
+      }
     }
   });
 }
@@ -37,8 +55,18 @@ function showChosenView() {
   tableView.hidden = graphChoice.checked;
 }
 
+/**
+ * A browser sends a request again if a reused connection closes without a response. A page without
+ * TLS lacks `crypto.randomUUID`.
+ *
+ * @returns {string}
+ */
+function createRequestId() {
+  return crypto.getRandomValues(new Uint32Array(4)).join("-");
+}
+
 async function runStatement() {
-  const isReadOnly = !getElement("allow-writes", HTMLInputElement).checked;
+  const isReadOnly = !allowWrites.checked;
   const controller = new AbortController();
   cancelButton.onclick = () => controller.abort(new Error("Cancelled."));
   [runButton.disabled, cancelButton.disabled] = [true, false];
@@ -46,9 +74,12 @@ async function runStatement() {
   drawElements(collectElements(null));
   showMessage(status, "Running…");
   const startMs = performance.now();
+  if (!isReadOnly) {
+    lastWrite = { text: statement.value, startMs };
+  }
   try {
     const result = await runCypher(
-      { statement: statement.value, read_only: isReadOnly },
+      { statement: statement.value, read_only: isReadOnly, request_id: createRequestId() },
       controller.signal,
     );
     showResult(result, Math.round(performance.now() - startMs));
@@ -56,7 +87,9 @@ async function runStatement() {
     const isOutcomeUnknown = !isReadOnly && error instanceof Error && !(error instanceof ApiError);
     showMessage(
       status,
-      isOutcomeUnknown ? new Error(`${error.message} Its writes may still be applied.`) : error,
+      isOutcomeUnknown
+        ? new Error(`${error.message} Some or all of its writes may have been applied.`)
+        : error,
     );
   } finally {
     [runButton.disabled, cancelButton.disabled] = [false, true];

@@ -29,6 +29,10 @@ async function followStream() {
   const rows = [];
   let changeCount = 0;
   let renderedCount = -1;
+  let notice = "";
+  const onLateStart = () => {
+    notice = " It connected late, so changes that followed the click on Follow may be missing.";
+  };
   const render = () => {
     if (renderedCount !== changeCount) {
       renderedCount = changeCount;
@@ -37,16 +41,16 @@ async function followStream() {
   };
   const timer = setInterval(render, RENDER_INTERVAL_MS);
   try {
-    for await (const line of readLinesWithRetries(controller.signal)) {
+    for await (const line of readLinesWithRetries(controller.signal, onLateStart)) {
       if (line.type === "change") {
         changeCount++;
         rows.push(formatChange(line));
         rows.splice(0, rows.length - MAX_ROW_COUNT);
       }
       const limit = changeCount > MAX_ROW_COUNT ? `; the newest ${MAX_ROW_COUNT} are shown` : "";
-      showMessage(status, `Following. ${changeCount} changes${limit}.`);
+      showMessage(status, `Following. ${changeCount} changes${limit}.${notice}`);
     }
-    showMessage(status, `Stopped after ${changeCount} changes.`);
+    showMessage(status, `Stopped after ${changeCount} changes.${notice}`);
   } catch (error) {
     showMessage(status, error);
   } finally {
@@ -60,9 +64,10 @@ async function followStream() {
  * Resumes after the last line's token when the connection fails, until `signal` aborts.
  *
  * @param {AbortSignal} signal
+ * @param {() => void} onLateStart called if an attempt fails before it has fixed the position `latest`
  * @returns {AsyncGenerator<any>}
  */
-async function* readLinesWithRetries(signal) {
+async function* readLinesWithRetries(signal, onLateStart) {
   const shard = getElement("shard", HTMLInputElement).value;
   const parameters = new URLSearchParams({ from: getElement("from", HTMLSelectElement).value });
   for (const label of getElement("labels", HTMLInputElement).value.split(",")) {
@@ -93,7 +98,14 @@ async function* readLinesWithRetries(signal) {
       }
     }
     if (!signal.aborted) {
-      showMessage(status, new Error("The stream is interrupted; resuming…"));
+      const hasPosition = parameters.get("from") !== "latest";
+      if (!hasPosition) {
+        onLateStart();
+      }
+      const message = hasPosition
+        ? "The stream is interrupted; resuming…"
+        : "The stream has not started, and will omit the changes until it does; connecting…";
+      showMessage(status, new Error(message));
       await new Promise((resolve) => setTimeout(resolve, RETRY_DELAY_MS));
     }
   }

@@ -31,7 +31,8 @@ final class SchemaChanges {
         response = sendCall.apply(poll.setPendingChange(response.getPendingChange()).build());
         lastResponseNs = System.nanoTime();
       } catch (RaftGraphException e) {
-        if (e.getCode() == ErrorCode.CONDITION_FAILED) {
+        if (e.getCode() == ErrorCode.CONDITION_FAILED
+            || e.getCode() == ErrorCode.PARTIALLY_APPLIED) {
           throw e;
         }
         if (isLastAttempt || Thread.currentThread().isInterrupted()) {

@@ -2,11 +2,13 @@ package io.raftgraph.cypher;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.raftgraph.cypher.budget.ObjectSizes;
 import io.raftgraph.cypher.execution.CompiledStatement;
 import io.raftgraph.cypher.graph.IndexedProperty;
 import io.raftgraph.cypher.parser.StatementParser;
 import io.raftgraph.cypher.plan.Planner;
 import io.raftgraph.cypher.semantic.Analyzer;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -14,22 +16,25 @@ import org.jspecify.annotations.Nullable;
  * Compiles statements, and caches them by their text and the declared indexes. It is thread-safe.
  */
 public final class StatementCompiler {
-  /** The total length of the cached statements. A short one counts as {@link #MIN_WEIGHT}. */
-  private static final int CACHE_WEIGHT = 1 << 20;
-
-  private static final int MIN_WEIGHT = 256;
+  /** A compiled statement, and the heap that it retains with its text. */
+  public record Entry(CompiledStatement statement, long bytes) {}
 
   private record Key(String text, Set<IndexedProperty> indexes) {}
 
-  private final Cache<Key, CompiledStatement> cache =
-      Caffeine.newBuilder()
-          .executor(Runnable::run)
-          .maximumWeight(CACHE_WEIGHT)
-          .<Key, CompiledStatement>weigher((key, _) -> Math.max(MIN_WEIGHT, key.text().length()))
-          .build();
+  private final Cache<Key, Entry> cache;
+
+  /** The cached statements take at most {@code maxCacheBytes} of the heap. */
+  public StatementCompiler(long maxCacheBytes) {
+    cache =
+        Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumWeight(maxCacheBytes)
+            .<Key, Entry>weigher((_, entry) -> Math.toIntExact(entry.bytes()))
+            .build();
+  }
 
   /** Returns the compiled form of {@code text} if it is cached, and otherwise null. */
-  public @Nullable CompiledStatement findCached(String text, Set<IndexedProperty> indexes) {
+  public @Nullable Entry findCached(String text, Set<IndexedProperty> indexes) {
     return cache.getIfPresent(new Key(text, indexes));
   }
 
@@ -39,15 +44,16 @@ public final class StatementCompiler {
    *
    * @throws CypherException if the statement is invalid, unsupported or too complex
    */
-  public CompiledStatement compile(String text, Set<IndexedProperty> indexes) {
-    CompiledStatement statement = findCached(text, indexes);
-    if (statement == null) {
+  public Entry compile(String text, Set<IndexedProperty> indexes) {
+    Entry entry = findCached(text, indexes);
+    if (entry == null) {
       // Outside the cache's lock, so that a slow compilation delays no other statement.
-      statement =
+      CompiledStatement statement =
           new CompiledStatement(
               Planner.createPlan(Analyzer.analyze(StatementParser.parse(text)), true, indexes));
-      cache.put(new Key(text, indexes), statement);
+      entry = new Entry(statement, ObjectSizes.measureBytes(List.of(text, statement)));
+      cache.put(new Key(text, indexes), entry);
     }
-    return statement;
+    return entry;
   }
 }

@@ -11,7 +11,9 @@ import java.io.File;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.security.SecureRandom;
+import java.time.Clock;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.ExecutorService;
@@ -157,6 +159,24 @@ class ArchitectureTest {
         .orShould()
         .dependOnClassesThat()
         .resideInAnyPackage("io.netty..", "java.net..")
+        .check(CLASSES);
+  }
+
+  /** One node's wrong clock must not reach a stored timestamp or a result. */
+  @Test
+  void cypherReadsNoWallClock() {
+    noClasses()
+        .that()
+        .resideInAnyPackage("io.raftgraph.cypher..", "io.raftgraph.server.cypher..")
+        .should()
+        .callMethod(System.class, "currentTimeMillis")
+        .orShould()
+        .callMethod(Instant.class, "now")
+        .orShould()
+        .callMethod(InstantSource.class, "system")
+        .orShould()
+        .dependOnClassesThat()
+        .belongToAnyOf(Clock.class)
         .check(CLASSES);
   }
 

@@ -1,5 +1,7 @@
 package io.raftgraph.bolt.codec;
 
+import org.jspecify.annotations.Nullable;
+
 /** The content of a {@code FAILURE} response. Drivers choose their reaction by the status code. */
 public final class BoltFailure extends RuntimeException {
   /** A malformed or unexpected message. The connection closes after the response. */
@@ -25,11 +27,10 @@ public final class BoltFailure extends RuntimeException {
   }
 
   /** Replaces a code that would tell the client that nothing was written. */
-  public static BoltFailure createAfterCommit(BoltFailure cause) {
+  public static BoltFailure createAfterCommit(@Nullable String cause) {
     return new BoltFailure(
         "Neo.DatabaseError.Statement.ExecutionFailed",
-        "The statement was committed, but its unread records were discarded. "
-            + cause.getMessage());
+        "The statement was committed, but its unread records were discarded. " + cause);
   }
 
   public String getCode() {

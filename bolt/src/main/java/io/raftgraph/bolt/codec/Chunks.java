@@ -1,7 +1,10 @@
 package io.raftgraph.bolt.codec;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +48,18 @@ public final class Chunks {
       output.writeShort(length).writeBytes(message, offset, length);
     }
     output.writeShort(0);
+  }
+
+  /** Like {@link #writeMessage}, without a copy of {@code message}. */
+  public static ByteBuf wrapMessage(byte[] message) {
+    List<ByteBuf> parts = new ArrayList<>();
+    for (int offset = 0; offset < message.length; offset += MAX_CHUNK_BYTES) {
+      int length = Math.min(MAX_CHUNK_BYTES, message.length - offset);
+      parts.add(Unpooled.copyShort(length));
+      parts.add(Unpooled.wrappedBuffer(message, offset, length));
+    }
+    parts.add(Unpooled.copyShort(0));
+    return Unpooled.wrappedBuffer(parts.toArray(ByteBuf[]::new));
   }
 
   /** Consumes all of {@code input}. */

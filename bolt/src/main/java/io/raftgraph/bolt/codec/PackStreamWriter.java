@@ -20,18 +20,44 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongConsumer;
 
 /** Encodes one message of Cypher values and result elements. */
 public final class PackStreamWriter {
-  private byte[] bytes = new byte[96];
+  /** A larger message is measured first, and then encoded into an array of its exact size. */
+  private static final int MAX_UNMEASURED_BYTES = 64 << 10;
+
+  private final LongConsumer checkSize;
+  private byte[] bytes;
   private int size;
 
-  private PackStreamWriter() {}
+  /** The length of the output that was only measured. */
+  private long discardedBytes;
+
+  private PackStreamWriter(int capacity, LongConsumer checkSize) {
+    this.checkSize = checkSize;
+    bytes = new byte[capacity];
+  }
 
   public static byte[] encodeMessage(int tag, Object... fields) {
-    PackStreamWriter writer = new PackStreamWriter();
+    return encodeMessage(_ -> {}, tag, fields);
+  }
+
+  /**
+   * {@code checkSize} gets growing lower bounds of a large message's size, and the exact size
+   * before that is allocated. It may throw.
+   */
+  public static byte[] encodeMessage(LongConsumer checkSize, int tag, Object... fields) {
+    PackStreamWriter writer = new PackStreamWriter(96, checkSize);
     writer.writeStructure(tag, fields);
-    return Arrays.copyOf(writer.bytes, writer.size);
+    if (writer.discardedBytes == 0) {
+      return Arrays.copyOf(writer.bytes, writer.size);
+    }
+    long totalBytes = writer.discardedBytes + writer.size;
+    checkSize.accept(totalBytes);
+    writer = new PackStreamWriter(Math.toIntExact(totalBytes), checkSize);
+    writer.writeStructure(tag, fields);
+    return writer.bytes;
   }
 
   private void writeValue(Object value) {
@@ -173,9 +199,10 @@ public final class PackStreamWriter {
   private void writeString(String text) {
     byte[] encoded = text.getBytes(UTF_8);
     writeSize(Markers.TINY_STRING, Markers.STRING, encoded.length);
-    ensureCapacity(encoded.length);
-    System.arraycopy(encoded, 0, bytes, size, encoded.length);
-    size += encoded.length;
+    if (reserveBytes(encoded.length)) {
+      System.arraycopy(encoded, 0, bytes, size, encoded.length);
+      size += encoded.length;
+    }
   }
 
   private void writeSize(int tinyMarker, int marker, int count) {
@@ -189,16 +216,28 @@ public final class PackStreamWriter {
 
   /** Writes {@code marker}, and the low {@code byteCount} bytes of {@code payload}, big-endian. */
   private void writeMarker(int marker, long payload, int byteCount) {
-    ensureCapacity(1 + byteCount);
+    if (!reserveBytes(1 + byteCount)) {
+      return;
+    }
     bytes[size++] = (byte) marker;
     for (int shift = (byteCount - 1) * Byte.SIZE; shift >= 0; shift -= Byte.SIZE) {
       bytes[size++] = (byte) (payload >> shift);
     }
   }
 
-  private void ensureCapacity(int extraBytes) {
-    if (size + extraBytes > bytes.length) {
-      bytes = Arrays.copyOf(bytes, Math.max(2 * bytes.length, size + extraBytes));
+  /** Returns false if the next {@code extraBytes} are only counted. */
+  private boolean reserveBytes(int extraBytes) {
+    long requiredBytes = (long) size + extraBytes;
+    if (requiredBytes <= bytes.length) {
+      return true;
     }
+    if (requiredBytes <= MAX_UNMEASURED_BYTES) {
+      bytes = Arrays.copyOf(bytes, Math.max(2 * bytes.length, (int) requiredBytes));
+      return true;
+    }
+    discardedBytes += requiredBytes;
+    size = 0;
+    checkSize.accept(discardedBytes);
+    return false;
   }
 }

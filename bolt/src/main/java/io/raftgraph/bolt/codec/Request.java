@@ -13,6 +13,7 @@ public sealed interface Request {
   int RESET_TAG = 0x0F;
   int DISCARD_TAG = 0x2F;
   int PULL_TAG = 0x3F;
+  int LOGOFF_TAG = 0x6B;
 
   /** {@code token} is used only in Bolt 5.0, which has no {@link Logon}. */
   record Hello(@Nullable String token, NotificationFilter notifications) implements Request {}
@@ -78,7 +79,7 @@ public sealed interface Request {
       case 0x54 -> Simple.TELEMETRY;
       case 0x66 -> new Route(decodeOptions(fields.getMap(2)));
       case 0x6A -> new Logon(findToken(fields.getMap(0)));
-      case 0x6B -> Simple.LOGOFF;
+      case LOGOFF_TAG -> Simple.LOGOFF;
       default ->
           throw BoltFailure.createViolation("Unknown message 0x%02X".formatted(message.tag()));
     };

@@ -13,6 +13,7 @@ import io.raftgraph.cypher.session.StatementSummary;
 import io.raftgraph.cypher.session.TransactionOptions;
 import java.time.Duration;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -72,6 +73,12 @@ final class BoltSession implements Runnable {
   /** A failure that occurred between two requests, and answers the next one. */
   private @Nullable BoltFailure deferredFailure;
 
+  /**
+   * Answers a {@code PULL} or {@code DISCARD} that has crossed a {@code RESET}, if that discarded
+   * the outcome of a statement that may have written. Null again from the next transaction on.
+   */
+  private @Nullable Consumer<Request.Fetch> lateFetchHandler;
+
   BoltSession(
       BoltContext context,
       int minorVersion,
@@ -84,12 +91,7 @@ final class BoltSession implements Runnable {
     this.sessionOpener = sessionOpener;
     this.reader = reader;
     this.outbox = reader.outbox();
-    this.results =
-        new ResultStreams(
-            reader,
-            context.memory(),
-            context.idleTimeout(),
-            () -> requireNonNull(session).checkAccess());
+    this.results = new ResultStreams(reader, context, () -> requireNonNull(session).checkAccess());
     this.requestMemory = new MemoryReservation(context.memory());
   }
 
@@ -129,7 +131,7 @@ final class BoltSession implements Runnable {
       if (entry == null) {
         throw ResultStreams.createIdleFailure(context.idleTimeout());
       }
-      if (isAuthenticated() && entry.getTag() != Request.RESET_TAG && mustSkipRequests()) {
+      if (isAuthenticated() && mustSkipRequest(entry.getTag())) {
         skipRequest();
       } else {
         handleRequest(reader.takeRequest(entry, requestMemory));
@@ -149,8 +151,37 @@ final class BoltSession implements Runnable {
     }
   }
 
-  private boolean mustSkipRequests() {
-    return state == State.FAILED || reader.inbox().isInterrupted();
+  private boolean mustSkipRequest(int tag) {
+    // A driver treats the connection as that of the next principal, whatever the response.
+    if (tag == Request.RESET_TAG || tag == Request.LOGOFF_TAG) {
+      return false;
+    }
+    // IGNORED would make the driver report an error for a statement that is committed.
+    boolean fetchesOutcome =
+        (tag == Request.PULL_TAG || tag == Request.DISCARD_TAG)
+            && (hasCommittedResult() || lateFetchHandler != null);
+    return state == State.FAILED || (reader.inbox().isInterrupted() && !fetchesOutcome);
+  }
+
+  private boolean hasCommittedResult() {
+    return hasAutoCommitted && results.hasOpenResults();
+  }
+
+  /** Must precede the {@code RESET} that discards the outcome. */
+  private void retainOutcome() {
+    BoltFailure failure = deferredFailure;
+    Map<String, Object> summary = hasAutoCommitted ? results.findUnsentSummary() : null;
+    if (failure != null) {
+      lateFetchHandler = _ -> failRequest(failure, false);
+    } else if (summary != null) {
+      lateFetchHandler =
+          fetch -> {
+            if (!fetch.isDiscard()) {
+              throw BoltFailure.createAfterCommit("The connection was reset");
+            }
+            outbox.sendSuccess(summary);
+          };
+    }
   }
 
   private void skipRequest() {
@@ -165,7 +196,7 @@ final class BoltSession implements Runnable {
 
   private void failRequest(BoltFailure cause, boolean isFatal) {
     BoltFailure failure =
-        hasAutoCommitted && results.hasOpenResults() ? BoltFailure.createAfterCommit(cause) : cause;
+        hasCommittedResult() ? BoltFailure.createAfterCommit(cause.getMessage()) : cause;
     discardTransaction();
     if (outbox.isResponseDue()) {
       outbox.sendFailure(failure);
@@ -190,6 +221,7 @@ final class BoltSession implements Runnable {
         outbox.sendSuccess(Map.of());
       }
       case Request.Run run -> runStatement(run);
+      case Request.Fetch fetch when lateFetchHandler != null -> lateFetchHandler.accept(fetch);
       case Request.Fetch fetch -> results.startFetch(fetch);
       case Request.Route route -> {
         requireState(State.READY, "ROUTE");
@@ -208,6 +240,7 @@ final class BoltSession implements Runnable {
         if (!isAuthenticated()) {
           throw BoltFailure.createViolation("RESET is not allowed before authentication");
         }
+        retainOutcome();
         deferredFailure = null;
         discardTransaction();
         endTransaction(Map.of());
@@ -223,7 +256,13 @@ final class BoltSession implements Runnable {
         endTransaction(Map.of());
       }
       case LOGOFF -> {
-        requireState(State.READY, "LOGOFF");
+        if (isAuthenticated() && (state == State.FAILED || reader.inbox().isInterrupted())) {
+          discardTransaction();
+          deferredFailure = null;
+        } else {
+          requireState(State.READY, "LOGOFF");
+        }
+        lateFetchHandler = null;
         session = null;
         token = null;
         state = State.AUTHENTICATING;
@@ -279,6 +318,7 @@ final class BoltSession implements Runnable {
   }
 
   private TransactionOptions applyOptions(Request.Options options) {
+    lateFetchHandler = null;
     boolean isReadOnly = resolveDatabase(options).equals(SYSTEM_DATABASE) || options.isReadOnly();
     transactionFilter = options.notifications().withDefaults(connectionFilter);
     return TransactionOptions.parseMetadata(

@@ -11,6 +11,7 @@ import io.raftgraph.bolt.codec.PackStreamWriter;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,8 +40,9 @@ final class Outbox {
     this.lastWrite = channel.newSucceededFuture();
   }
 
-  static byte[] encodeRecord(List<Object> values) {
-    return PackStreamWriter.encodeMessage(RECORD_TAG, values);
+  /** See {@link PackStreamWriter#encodeMessage(LongConsumer, int, Object...)}. */
+  static byte[] encodeRecord(List<Object> values, LongConsumer checkSize) {
+    return PackStreamWriter.encodeMessage(checkSize, RECORD_TAG, values);
   }
 
   void markResponseDue() {
@@ -67,10 +69,13 @@ final class Outbox {
   }
 
   void sendMessage(byte[] message) {
-    if (batch == null) {
-      batch = Unpooled.buffer(INITIAL_BYTES);
+    if (message.length > 2 * BATCH_BYTES) {
+      flush();
+      batch = Chunks.wrapMessage(message);
+    } else {
+      batch = batch == null ? Unpooled.buffer(INITIAL_BYTES) : batch;
+      Chunks.writeMessage(message, batch);
     }
-    Chunks.writeMessage(message, batch);
     if (batch.readableBytes() >= BATCH_BYTES) {
       flush();
     }

@@ -33,6 +33,7 @@ final class ResultStreams {
   private final MemoryPool pool;
   private final MemoryReservation memory;
   private final Duration idleTimeout;
+  private final long maxRecordBytes;
   private final Runnable accessCheck;
   private final Map<Long, Result> resultsByQueryId = new HashMap<>();
   private long lastQueryId = -1;
@@ -41,13 +42,14 @@ final class ResultStreams {
   private @Nullable Fetch fetch;
 
   /** {@code accessCheck} precedes each record, and throws if the client may no longer read. */
-  ResultStreams(RequestReader reader, MemoryPool pool, Duration idleTimeout, Runnable accessCheck) {
+  ResultStreams(RequestReader reader, BoltContext context, Runnable accessCheck) {
+    this.maxRecordBytes = context.cypher().getMaxMemoryBytes();
     this.accessCheck = accessCheck;
     this.reader = reader;
     this.outbox = reader.outbox();
-    this.pool = pool;
+    this.pool = context.memory();
     this.memory = new MemoryReservation(pool);
-    this.idleTimeout = idleTimeout;
+    this.idleTimeout = context.idleTimeout();
   }
 
   static BoltFailure createIdleFailure(Duration idleTimeout) {
@@ -89,6 +91,12 @@ final class ResultStreams {
 
   boolean hasOpenResults() {
     return !resultsByQueryId.isEmpty();
+  }
+
+  /** Returns the metadata that would follow the last statement's records, if those are unread. */
+  @Nullable Map<String, Object> findUnsentSummary() {
+    Result result = resultsByQueryId.get(lastQueryId);
+    return result == null ? null : result.summary;
   }
 
   void discardResults() {
@@ -163,18 +171,30 @@ final class ResultStreams {
 
     @Override
     public void acceptRecord(List<Object> values) {
-      byte[] record = Outbox.encodeRecord(values);
+      long earlierBytes = bufferedBytes;
+      byte[] record = Outbox.encodeRecord(values, bytes -> reserveRecord(earlierBytes, bytes));
+      reserveRecord(earlierBytes, record.length);
       records.add(record);
-      if (!resizeBuffer(record.length + BYTES_PER_RECORD)) {
-        throw abortStatement(BoltFailure.createOutOfMemory());
-      }
-      // One record may exceed the limit, because the statement's own budget has allowed it.
+      // One record has a limit of its own.
       if (memory.getByteCount() - record.length > MAX_BUFFERED_BYTES) {
         throw abortStatement(
             new BoltFailure(
                 BoltFailure.INVALID_ARGUMENT,
                 "The transaction's unread results exceed %d bytes; consume each before the next statement"
                     .formatted(MAX_BUFFERED_BYTES)));
+      }
+    }
+
+    /** Grows the buffer to {@code earlierBytes} and one record of {@code recordBytes}. */
+    private void reserveRecord(long earlierBytes, long recordBytes) {
+      if (recordBytes > maxRecordBytes) {
+        throw new CypherException(
+            ErrorKind.LIMIT_EXCEEDED,
+            "A record exceeds the limit of %d bytes; return its parts as separate rows"
+                .formatted(maxRecordBytes));
+      }
+      if (!resizeBuffer(earlierBytes + recordBytes + BYTES_PER_RECORD - bufferedBytes)) {
+        throw abortStatement(BoltFailure.createOutOfMemory());
       }
     }
 

@@ -24,6 +24,7 @@ import io.raftgraph.bolt.codec.BoltFailure;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -142,6 +143,72 @@ class BoltSessionTest {
     cypher.isRevoked = true;
 
     assertThat(client.sendPull(1).readFailureCode()).asString().startsWith("Neo.DatabaseError.");
+  }
+
+  @Test
+  void fetchAfterAResetStillReportsTheCommit() throws IOException {
+    logOn();
+    client.sendRun("write", 3).sendPull(1).readSuccess();
+    client.readRecords(0, 1).readSuccess();
+    client.sendMessage(RESET).readSuccess();
+
+    assertThat(client.sendMessage(DISCARD, Map.of("n", -1L)).readSuccess())
+        .containsEntry("type", "rw");
+    assertThat(client.sendPull(1).readFailureCode()).asString().startsWith("Neo.DatabaseError.");
+    resetAndRunStatement();
+  }
+
+  @Test
+  void fetchAfterAResetStillReportsAppliedBatches() throws IOException {
+    logOn();
+    client.sendRun("batches", LARGE_RECORD_COUNT).sendPull(1).readSuccess();
+    client.readRecords(0, 1).readSuccess();
+    client.sendMessage(RESET).readSuccess();
+
+    assertThat(client.sendMessage(DISCARD, Map.of("n", -1L)).readFailureCode())
+        .asString()
+        .startsWith("Neo.DatabaseError.");
+    resetAndRunStatement();
+  }
+
+  @Test
+  void resetDoesNotOvertakeThePullOfACommittedStatement() throws IOException {
+    logOn();
+    client.sendRun("slow write", 1).sendPull(-1);
+    waitUntil(() -> cypher.blockedStatementCount.get() == 1);
+
+    client.sendMessage(RESET).readSuccess();
+
+    assertThat(client.readRecords(0, 1).readSuccess()).containsEntry("type", "rw");
+    client.readSuccess();
+  }
+
+  @Test
+  void resetDoesNotKeepThePrincipalOfALogoff() throws IOException {
+    logOn();
+    client.sendRun("block", 0).sendMessage(LOGOFF).sendMessage(LOGON, Map.of("credentials", "x"));
+    waitUntil(() -> cypher.blockedStatementCount.get() == 1);
+
+    assertThat(client.sendMessage(RESET).readFailureCode()).isEqualTo(TERMINATED);
+
+    client.readSuccess();
+    assertThat(client.readFailureCode()).isEqualTo("Neo.ClientError.Security.Unauthorized");
+    client.awaitEnd();
+  }
+
+  @Test
+  void recordIsEncodedOnlyWithinTheMemoryLimit() throws IOException {
+    logOn();
+    client.sendMessage(RUN, "", Map.of("count", 1L, "copies", 30_000L), Map.of()).sendPull(-1);
+    client.readSuccess();
+    assertThat(client.readMessage().fields())
+        .isEqualTo(List.of(List.of(0L, Collections.nCopies(30_000, ScriptedCypher.PADDING))));
+    client.readSuccess();
+
+    client.sendMessage(RUN, "", Map.of("count", 1L, "copies", 50_000L), Map.of());
+
+    assertThat(client.readFailureCode()).isEqualTo(BoltFailure.INVALID_ARGUMENT);
+    resetAndRunStatement();
   }
 
   @Test

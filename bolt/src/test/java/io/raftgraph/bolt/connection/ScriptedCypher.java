@@ -8,6 +8,7 @@ import io.raftgraph.cypher.session.ResultConsumer;
 import io.raftgraph.cypher.session.StatementSummary;
 import io.raftgraph.cypher.session.TransactionOptions;
 import io.raftgraph.cypher.transaction.UpdateCounters;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -18,10 +19,13 @@ import java.util.concurrent.atomic.AtomicLong;
 /**
  * A service whose statements return {@code $count} numbered records. Afterwards the statement
  * "fail" fails, and "block" waits for its cancellation. A failure of "batches" is a partial result,
- * and only "write" writes.
+ * and only "write" and "slow write" write. The latter succeeds at its cancellation. With {@code
+ * $copies}, a record has that many strings.
  */
 final class ScriptedCypher implements CypherService {
   static final String TOKEN = "secret";
+  static final int MAX_MEMORY_BYTES = 4 << 20;
+  static final String PADDING = "x".repeat(100);
 
   final AtomicLong producedRecordCount = new AtomicLong();
   final AtomicInteger commitCount = new AtomicInteger();
@@ -36,6 +40,11 @@ final class ScriptedCypher implements CypherService {
       throw new CypherException(ErrorKind.UNAUTHENTICATED, "unknown token");
     }
     return new Session();
+  }
+
+  @Override
+  public long getMaxMemoryBytes() {
+    return MAX_MEMORY_BYTES;
   }
 
   private final class Session implements CypherSession {
@@ -72,8 +81,17 @@ final class ScriptedCypher implements CypherService {
             throw new AssertionError(e);
           }
         }
-        consumer.acceptRecord(List.of(index, "x".repeat(100)));
+        Object padding =
+            parameters.get("copies") instanceof Long copyCount
+                ? Collections.nCopies(copyCount.intValue(), PADDING)
+                : PADDING;
+        consumer.acceptRecord(List.of(index, padding));
         producedRecordCount.incrementAndGet();
+      }
+      if (text.equals("slow write")) {
+        blockedStatementCount.incrementAndGet();
+        cancellations.acquireUninterruptibly();
+        blockedStatementCount.decrementAndGet();
       }
       if (text.equals("block")) {
         blockedStatementCount.incrementAndGet();
@@ -85,7 +103,7 @@ final class ScriptedCypher implements CypherService {
         throw new CypherException(ErrorKind.ARITHMETIC_ERROR, "failed");
       }
       return new StatementSummary(
-          text.equals("write"),
+          text.endsWith("write"),
           new UpdateCounters(0, 0, 0, 0, 0, 0),
           Set.of(),
           List.of(),

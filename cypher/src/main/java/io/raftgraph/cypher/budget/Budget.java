@@ -5,6 +5,7 @@ import static io.raftgraph.cypher.value.Null.NULL;
 import io.raftgraph.cypher.error.CypherException;
 import io.raftgraph.cypher.error.ErrorKind;
 import io.raftgraph.cypher.value.Edge;
+import io.raftgraph.cypher.value.EdgeId;
 import io.raftgraph.cypher.value.GraphPath;
 import io.raftgraph.cypher.value.ValueType;
 import io.raftgraph.cypher.value.Values;
@@ -29,6 +30,7 @@ public final class Budget {
   private static final int CHARACTERS_PER_STEP = 16;
   private static final long TIME_SLICE_NS = 1_000_000;
   private static final int OBJECT_BYTES = 24;
+  private static final int MAX_LATIN1_CHARACTER = 0xFF;
 
   /** Lists of these sizes are remembered. The upper bound limits what the cache keeps alive. */
   private static final int MIN_CACHED_BYTES = 512;
@@ -42,6 +44,8 @@ public final class Budget {
   private final @Nullable ListSize[] listSizes = new ListSize[CACHED_LIST_COUNT];
 
   private int nextListSizeIndex;
+  private String lastLongText = "";
+  private long lastLongTextBytes;
   private final Limits limits;
   private final LongSupplier clockNs;
   private final Runnable onTimeSliceEnd;
@@ -235,23 +239,60 @@ public final class Budget {
     return switch (ValueType.of(value)) {
       case NULL, BOOLEAN -> 4;
       case INTEGER, FLOAT -> OBJECT_BYTES;
-      case STRING -> 2L * OBJECT_BYTES + ((String) value).length();
-      case VERTEX -> 3L * OBJECT_BYTES + ((VertexId) value).key().length();
+      case STRING -> 2L * OBJECT_BYTES + getTextBytes((String) value);
+      case VERTEX -> 3L * OBJECT_BYTES + getIdentityBytes((VertexId) value);
       case EDGE ->
           8L * OBJECT_BYTES
-              + ((Edge) value).id().key().length()
+              + getIdentityBytes(((Edge) value).id())
               + estimateBytes(((Edge) value).properties(), 0);
       case PATH ->
           estimateBytes(((GraphPath) value).vertices(), 0)
               + estimateBytes(((GraphPath) value).edges(), 0);
       case LIST -> estimateCollectionBytes(Values.asList(value), depth);
-      case MAP ->
-          Values.asMap(value).isEmpty()
-              ? OBJECT_BYTES
-              : 2L * OBJECT_BYTES * Values.asMap(value).size()
-                  + estimateCollectionBytes(Values.asMap(value).values(), depth);
+      case MAP -> estimateMapBytes(Values.asMap(value), depth);
       default -> 3L * OBJECT_BYTES;
     };
+  }
+
+  private long estimateMapBytes(Map<String, Object> map, int depth) {
+    if (map.isEmpty()) {
+      return OBJECT_BYTES;
+    }
+    long bytes = estimateCollectionBytes(map.values(), depth);
+    for (String name : map.keySet()) {
+      bytes += 2L * OBJECT_BYTES + getTextBytes(name);
+    }
+    return bytes;
+  }
+
+  private long getIdentityBytes(VertexId id) {
+    return getTextBytes(id.label()) + getTextBytes(id.key());
+  }
+
+  private long getIdentityBytes(EdgeId id) {
+    return getIdentityBytes(id.source())
+        + getTextBytes(id.label())
+        + getIdentityBytes(id.target())
+        + getTextBytes(id.key());
+  }
+
+  /** The JVM stores a string with two bytes per character unless all of it is in Latin-1. */
+  @SuppressWarnings("ReferenceEquality")
+  private long getTextBytes(String text) {
+    if (text == lastLongText) {
+      return lastLongTextBytes;
+    }
+    int bits = 0;
+    for (int index = 0; index < text.length(); index++) {
+      bits |= text.charAt(index);
+    }
+    long bytes = bits > MAX_LATIN1_CHARACTER ? 2L * text.length() : text.length();
+    if (bytes >= MIN_CACHED_BYTES) {
+      countSteps(bytes / MIN_CACHED_BYTES);
+      lastLongText = text;
+      lastLongTextBytes = bytes;
+    }
+    return bytes;
   }
 
   private long estimateCollectionBytes(Collection<Object> elements, int depth) {

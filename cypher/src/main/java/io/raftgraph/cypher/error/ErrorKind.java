@@ -68,7 +68,7 @@ public enum ErrorKind {
   PARTIALLY_APPLIED("DatabaseError.Transaction.TransactionCommitFailed"),
   /** The commit may have been applied, so a driver must not run the transaction again. */
   OUTCOME_UNKNOWN("DatabaseError.Transaction.TransactionCommitFailed"),
-  /** A defect of the server. */
+  /** A defect of the server ended a transaction that has sent no write. */
   INTERNAL("DatabaseError.General.UnknownError");
 
   private final String statusCode;
@@ -84,5 +84,14 @@ public enum ErrorKind {
   /** Returns the code for a Bolt {@code FAILURE} message. */
   public String getStatusCode() {
     return statusCode;
+  }
+
+  /** Returns whether nothing was applied, and drivers run the transaction again. */
+  public boolean isTransient() {
+    return statusCode.startsWith("Neo.TransientError.");
+  }
+
+  public boolean mayHaveWritten() {
+    return this == PARTIALLY_APPLIED || this == OUTCOME_UNKNOWN;
   }
 }

@@ -13,6 +13,9 @@ import java.util.function.Consumer;
 
 /** Turns batches of rows into records that no longer depend on the transaction. */
 final class ResultWriter {
+  /** An entry in the copy of an edge's properties, which shares their names and values. */
+  private static final int COPIED_ENTRY_BYTES = 40;
+
   private final List<Integer> columnSlots;
   private final Execution execution;
   private final Consumer<List<Object>> consumer;
@@ -85,16 +88,21 @@ final class ResultWriter {
   }
 
   private ResultElement.ResultEdge toEdge(Edge edge) {
-    return new ResultElement.ResultEdge(
-        edge.id(),
-        execution.getReader().containsEdge(edge) ? execution.getProperties(edge) : Map.of());
+    Map<String, Object> properties =
+        execution.getReader().containsEdge(edge) ? execution.getProperties(edge) : Map.of();
+    chargeRecord(COPIED_ENTRY_BYTES * (properties.size() + 2L));
+    return new ResultElement.ResultEdge(edge.id(), properties);
+  }
+
+  private void chargeRecord(long bytes) {
+    propertyBytes += bytes;
+    execution.getBudget().checkAllocation((double) propertyBytes);
   }
 
   /** Unlike those of an edge, the properties of a vertex are not part of its estimated size. */
   private Map<String, Object> readProperties(VertexId vertex) {
     Map<String, Object> properties = execution.getProperties(vertex);
-    propertyBytes += execution.getBudget().estimateBytes(properties);
-    execution.getBudget().checkAllocation((double) propertyBytes);
+    chargeRecord(execution.getBudget().estimateBytes(properties));
     return properties;
   }
 }

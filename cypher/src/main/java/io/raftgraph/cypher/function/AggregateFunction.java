@@ -206,8 +206,7 @@ public enum AggregateFunction {
       fraction = Values.asDouble(parameter);
       if (!(fraction >= 0 && fraction <= 1)) {
         throw new CypherException(
-            ErrorKind.ARGUMENT_ERROR,
-            "A percentile must be between 0.0 and 1.0 but was " + parameter);
+            ErrorKind.ARGUMENT_ERROR, "A percentile must be between 0.0 and 1.0");
       }
       if (!(value instanceof Number)) {
         throw Values.createTypeError(NUMBER, value);

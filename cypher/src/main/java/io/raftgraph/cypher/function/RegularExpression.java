@@ -58,10 +58,8 @@ public final class RegularExpression {
     } catch (PatternSyntaxException e) {
       throw new CypherException(
           ErrorKind.SEMANTIC_ERROR,
-          "Invalid regular expression "
-              + CypherException.quote(source)
-              + ": "
-              + e.getDescription());
+          // The pattern may be a stored value, and a description can quote parts of it.
+          "Invalid regular expression near index " + e.getIndex());
     }
   }
 

@@ -85,8 +85,11 @@ final class ExpressionConverter {
   /** Each operator of a chain such as {@code a + b + c} is a level, except AND, OR and XOR. */
   private static final int MAX_DEPTH = 200;
 
-  /** The middle of {@code a < b < c} is converted twice, so nesting could grow exponentially. */
-  private static final int MAX_OPERAND_COUNT = StatementParser.MAX_LENGTH;
+  /**
+   * The middle of {@code a < b < c} is converted twice, so nesting could grow exponentially. Beyond
+   * this count, the length of the text bounds the operands.
+   */
+  private static final int FREE_OPERAND_COUNT = 8192;
 
   private static final String PATH_VARIABLE = "\0path";
 
@@ -112,11 +115,12 @@ final class ExpressionConverter {
           default -> 1;
         };
     depth += levels;
-    if (depth > MAX_DEPTH || ++operandCount > MAX_OPERAND_COUNT) {
+    int maxOperandCount = FREE_OPERAND_COUNT + context.getStart().getInputStream().size();
+    if (depth > MAX_DEPTH || ++operandCount > maxOperandCount) {
       throw new CypherException(
           ErrorKind.STATEMENT_TOO_COMPLEX,
           "The expression has more than "
-              + (depth > MAX_DEPTH ? MAX_DEPTH + " levels" : MAX_OPERAND_COUNT + " operands"),
+              + (depth > MAX_DEPTH ? MAX_DEPTH + " levels" : maxOperandCount + " operands"),
           Syntax.getPosition(context));
     }
     Expression expression =

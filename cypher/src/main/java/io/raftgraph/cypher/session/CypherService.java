@@ -13,4 +13,7 @@ public interface CypherService {
    * @throws CypherException if {@code token} is invalid, or the node cannot check it yet
    */
   CypherSession openSession(@Nullable String token, String clientAddress);
+
+  /** Returns the memory limit of one statement, which also applies to its encoded output. */
+  long getMaxMemoryBytes();
 }

@@ -1,5 +1,7 @@
 package io.raftgraph.cypher.session;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.raftgraph.cypher.error.CypherException;
 import io.raftgraph.cypher.error.ErrorKind;
 import io.raftgraph.cypher.value.Null;
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param timeout of each statement and of the commit; null selects the node's default
  * @param bookmarks of the writes that reads must see
  * @param readOnly whether a writing statement is refused
+ * @param requestId at most one of the transactions with this id writes; empty if there is none
  */
 public record TransactionOptions(
     boolean followerReads,
@@ -25,9 +28,15 @@ public record TransactionOptions(
     boolean allowPartial,
     @Nullable Duration timeout,
     List<String> bookmarks,
-    boolean readOnly) {
+    boolean readOnly,
+    String requestId) {
+  /** Applications may already send {@code request_id} for tracing, in several transactions. */
+  public static final String REQUEST_ID_ENTRY = "raftgraph_request_id";
+
   public static final TransactionOptions DEFAULT =
-      new TransactionOptions(false, null, false, null, List.of(), false);
+      new TransactionOptions(false, null, false, null, List.of(), false, "");
+
+  private static final int MAX_REQUEST_ID_LENGTH = 1024;
 
   public TransactionOptions {
     if (maxLagMs != null && (!followerReads || maxLagMs < 0)) {
@@ -38,11 +47,17 @@ public record TransactionOptions(
     if (timeout != null && !timeout.isPositive()) {
       throw new CypherException(ErrorKind.INVALID_REQUEST, "The timeout must be positive");
     }
+    if (requestId.length() > MAX_REQUEST_ID_LENGTH) {
+      throw new CypherException(
+          ErrorKind.INVALID_REQUEST,
+          "A request id has at most " + MAX_REQUEST_ID_LENGTH + " characters");
+    }
   }
 
   /**
-   * Reads {@code consistency}, {@code max_lag_ms} and {@code allow_partial} from a driver's
-   * transaction metadata. Other entries belong to the application, and are ignored.
+   * Reads {@code consistency}, {@code max_lag_ms}, {@code allow_partial} and {@link
+   * #REQUEST_ID_ENTRY} from a driver's transaction metadata. Other entries belong to the
+   * application, and are ignored.
    */
   public static TransactionOptions parseMetadata(
       Map<String, Object> metadata,
@@ -57,11 +72,15 @@ public record TransactionOptions(
     }
     return new TransactionOptions(
         "FOLLOWER".equals(consistency),
-        getEntry(metadata, "max_lag_ms", Long.class, "an integer"),
+        // The JavaScript driver sends every plain number as a float.
+        metadata.get("max_lag_ms") instanceof Double lagMs && lagMs == Math.rint(lagMs)
+            ? Long.valueOf(lagMs.longValue())
+            : getEntry(metadata, "max_lag_ms", Long.class, "an integer"),
         Boolean.TRUE.equals(getEntry(metadata, "allow_partial", Boolean.class, "a boolean")),
         timeout,
         bookmarks,
-        readOnly);
+        readOnly,
+        requireNonNullElse(getEntry(metadata, REQUEST_ID_ENTRY, String.class, "a string"), ""));
   }
 
   private static <T> @Nullable T getEntry(

@@ -5,7 +5,6 @@ import io.raftgraph.cypher.value.CypherDuration;
 import io.raftgraph.cypher.value.ValueType;
 import io.raftgraph.cypher.value.Values;
 import java.math.BigDecimal;
-import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -56,7 +55,7 @@ public final class Durations {
                 "nanoseconds",
                 1e-9));
     if (!amounts.isEmpty()) {
-      throw new DateTimeException(
+      throw new TemporalException(
           "Unknown unit " + CypherException.quote(amounts.keySet().iterator().next()));
     }
     return CypherDuration.approximate(months, days, seconds);

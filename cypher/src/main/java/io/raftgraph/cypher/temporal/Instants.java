@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.raftgraph.cypher.error.CypherException;
 import io.raftgraph.cypher.value.ValueType;
 import io.raftgraph.cypher.value.Values;
-import java.time.DateTimeException;
 import java.time.DayOfWeek;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -114,7 +113,7 @@ public final class Instants {
       case "quarter" -> date.with(IsoFields.DAY_OF_QUARTER, 1);
       case "month" -> date.withDayOfMonth(1);
       case "week" -> date.with(DayOfWeek.MONDAY);
-      default -> throw new DateTimeException("Unknown unit " + CypherException.quote(unit));
+      default -> throw new TemporalException("The unit of the truncation is unknown");
     };
   }
 
@@ -131,7 +130,7 @@ public final class Instants {
     LocalDate date =
         dateSource == null ? timeParts.date() : TemporalParts.of(dateSource).requireDate();
     if (timeSource == null && !TemporalParts.hasDate(type) && !fields.containsKey("hour")) {
-      throw new DateTimeException("The field hour is missing");
+      throw new TemporalException("The field hour is missing");
     }
     Temporal result =
         keepOffset(
@@ -169,7 +168,7 @@ public final class Instants {
     LocalDate date = TemporalParts.hasDate(type) ? applyDateFields(base.date()) : base.date();
     LocalTime time = type == ValueType.DATE ? null : applyTimeFields(base.time());
     if (!fields.isEmpty()) {
-      throw new DateTimeException(
+      throw new TemporalException(
           "A "
               + type
               + " cannot take the field "
@@ -181,7 +180,7 @@ public final class Instants {
 
   private LocalDate applyDateFields(@Nullable LocalDate base) {
     if (base == null && !fields.containsKey("year")) {
-      throw new DateTimeException("The field year is missing");
+      throw new TemporalException("The field year is missing");
     }
     boolean weekBased = fields.containsKey("week") || fields.containsKey("dayofweek");
     // 4 January is always in week 1.
@@ -215,7 +214,7 @@ public final class Instants {
       if (fields.containsKey(name)) {
         long amount = removeInteger(name);
         if (amount < 0 || amount >= limitNanos / unitNanos) {
-          throw new DateTimeException("Invalid value for " + name + ": " + amount);
+          throw new TemporalException("Invalid value for " + name);
         }
         nanos = Math.max(nanos, 0) + amount * unitNanos;
         limitNanos = unitNanos;

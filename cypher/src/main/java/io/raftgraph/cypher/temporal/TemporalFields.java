@@ -2,7 +2,6 @@ package io.raftgraph.cypher.temporal;
 
 import io.raftgraph.cypher.error.CypherException;
 import io.raftgraph.cypher.value.CypherDuration;
-import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -52,7 +51,7 @@ public final class TemporalFields {
       case "microsecondsofsecond" -> duration.nanos() / 1000;
       case "nanosecondsofsecond" -> duration.nanos();
       default ->
-          throw new DateTimeException("A Duration has no component " + CypherException.quote(name));
+          throw new TemporalException("A Duration has no component " + CypherException.quote(name));
     };
   }
 
@@ -76,7 +75,7 @@ public final class TemporalFields {
       case "offsetseconds" -> ChronoField.OFFSET_SECONDS;
       case "epochseconds" -> ChronoField.INSTANT_SECONDS;
       default ->
-          throw new DateTimeException(
+          throw new TemporalException(
               "A temporal value has no component " + CypherException.quote(lowerCaseName));
     };
   }

@@ -2,10 +2,8 @@ package io.raftgraph.cypher.temporal;
 
 import static java.util.Objects.requireNonNull;
 
-import io.raftgraph.cypher.error.CypherException;
 import io.raftgraph.cypher.value.ValueType;
 import java.math.BigDecimal;
-import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZonedDateTime;
@@ -87,6 +85,6 @@ final class TemporalParser {
         return groups;
       }
     }
-    throw new DateTimeException("Cannot parse " + CypherException.quote(text) + " as a " + type);
+    throw new TemporalException("Cannot parse the string as a " + type);
   }
 }

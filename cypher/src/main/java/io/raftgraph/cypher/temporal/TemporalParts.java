@@ -3,7 +3,6 @@ package io.raftgraph.cypher.temporal;
 import io.raftgraph.cypher.value.StaticType;
 import io.raftgraph.cypher.value.ValueType;
 import io.raftgraph.cypher.value.Values;
-import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalTime;
@@ -28,14 +27,14 @@ record TemporalParts(@Nullable LocalDate date, @Nullable LocalTime time, @Nullab
 
   LocalDate requireDate() {
     if (date == null) {
-      throw new DateTimeException("The value has no date");
+      throw new TemporalException("The value has no date");
     }
     return date;
   }
 
   LocalTime requireTime() {
     if (time == null) {
-      throw new DateTimeException("The value has no time of day");
+      throw new TemporalException("The value has no time of day");
     }
     return time;
   }

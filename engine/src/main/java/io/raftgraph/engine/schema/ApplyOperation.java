@@ -1,8 +1,11 @@
 package io.raftgraph.engine.schema;
 
+import static java.util.Objects.requireNonNull;
+
 import io.raftgraph.engine.index.IndexStates;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.RequestContext;
+import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.shard.SystemValueCalls;
 import io.raftgraph.engine.wire.SystemKeys;
 import io.raftgraph.graph.mutation.FieldChecks;
@@ -20,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,6 +40,16 @@ final class ApplyOperation {
   /** With its message, the error must fit in a gRPC trailer. */
   private static final int MAX_ERROR_BYTES = 3584;
 
+  /** From feature level 2 on, marks a {@code pending_change} whose schema was accepted. */
+  private static final long ACCEPTED_FLAG = 1L << 62;
+
+  /** What this change had reached in {@link #revision}. */
+  private enum Stage {
+    PROPOSED,
+    ACCEPTED,
+    UNKNOWN
+  }
+
   private final EngineLoop loop;
   private final ApplySchemaRequest request;
   private final RequestContext context;
@@ -44,6 +58,12 @@ final class ApplyOperation {
 
   /** The revision that proposed or accepted {@link #schema}. */
   private long revision;
+
+  private Stage stage = Stage.UNKNOWN;
+  private @Nullable ShardCall storeCall;
+
+  /** Whether an unanswered attempt may have stored a revision that another has since replaced. */
+  private boolean mayHaveStored;
 
   private boolean mayContinue;
   private long pollIntervalNs = MIN_POLL_INTERVAL_NS;
@@ -61,7 +81,12 @@ final class ApplyOperation {
 
   void start() {
     if (request.hasPendingChange()) {
-      revision = request.getPendingChange();
+      revision = request.getPendingChange() & ~ACCEPTED_FLAG;
+      if (revision != request.getPendingChange()) {
+        stage = Stage.ACCEPTED;
+      } else if (marksAcceptedChanges()) {
+        stage = Stage.PROPOSED;
+      }
       mayContinue = true;
       schedulePoll();
     } else {
@@ -82,7 +107,7 @@ final class ApplyOperation {
         && request.getExpectedVersion() != state.version()
         && !isAccepted) {
       context.fail(
-          ErrorCode.CONDITION_FAILED,
+          mayHaveStored ? ErrorCode.OUTCOME_UNKNOWN : ErrorCode.CONDITION_FAILED,
           "expected_version is %s, but the schema has version %d; read it again"
               .formatted(Long.toUnsignedString(request.getExpectedVersion()), state.version()));
     } else if (schema.equals(state.candidate())) {
@@ -103,25 +128,31 @@ final class ApplyOperation {
   private void storeState(SchemaProgress previous, SchemaState next) {
     mayContinue = true;
     revision = next.revision();
-    SystemValueCalls.compareAndSet(
-        loop,
-        loop.getTopology().getMetadataShard(),
-        SystemKeys.SCHEMA_STATE,
-        previous.valueVersion(),
-        next.encode(new WireWriter()).toByteArray(),
-        loop.getNowNs() + STORE_TIMEOUT_NS,
-        () -> {
-          LOG.info(
-              "Submitted a schema: revision={}, principal='{}'", revision, context.getPrincipal());
-          schedulePoll();
-        },
-        error -> {
-          if (error.getCode() == ErrorCode.CONDITION_FAILED) {
-            submitChange();
-          } else {
-            failRequest(error);
-          }
-        });
+    stage = next.candidate() == null ? Stage.ACCEPTED : Stage.PROPOSED;
+    storeCall =
+        SystemValueCalls.startCompareAndSet(
+            loop,
+            loop.getTopology().getMetadataShard(),
+            SystemKeys.SCHEMA_STATE,
+            previous.valueVersion(),
+            next.encode(new WireWriter()).toByteArray(),
+            loop.getNowNs() + STORE_TIMEOUT_NS,
+            () -> {
+              LOG.info(
+                  "Submitted a schema: revision={}, principal='{}'",
+                  revision,
+                  context.getPrincipal());
+              schedulePoll();
+            },
+            error -> {
+              if (error.getCode() == ErrorCode.CONDITION_FAILED) {
+                mayHaveStored |= requireNonNull(storeCall).hasAmbiguousAttempt();
+                stage = Stage.UNKNOWN;
+                submitChange();
+              } else {
+                failRequest(error);
+              }
+            });
   }
 
   private void schedulePoll() {
@@ -132,13 +163,18 @@ final class ApplyOperation {
 
   private void onProgress(SchemaProgress progress) {
     SchemaState state = progress.state();
-    boolean isAccepted = state.version() >= revision && schema.equals(state.accepted());
+    if (state.version() >= revision && schema.equals(state.accepted())) {
+      stage = Stage.ACCEPTED;
+    }
+    // A later change may have built on this one, so an accepted change never fails as replaced.
+    boolean isAccepted = stage == Stage.ACCEPTED && state.version() >= revision;
     if (state.refusedRevision() == revision && revision != 0) {
       context.fail(createRefusal(progress.violations()));
     } else if (isAccepted && progress.isEnforced()) {
-      IndexStates.query(loop, schema.getIndexLayout(), states -> onIndexStates(state, states));
+      IndexStates.query(
+          loop, state.accepted().getIndexLayout(), states -> onIndexStates(state, states));
     } else if (!isAccepted && !schema.equals(state.candidate())) {
-      context.fail(ErrorCode.CONDITION_FAILED, "a concurrent apply has replaced this schema");
+      failAsReplaced(state);
     } else if (context.isCancelled()) {
       context.fail(ErrorCode.OUTCOME_UNKNOWN, "the request was cancelled");
     } else if (!progress.stalledShards().isEmpty()) {
@@ -148,7 +184,20 @@ final class ApplyOperation {
               .formatted(progress.stalledShards().stream().boxed().toList()));
     } else {
       revision = isAccepted ? revision : state.revision();
+      stage = isAccepted ? Stage.ACCEPTED : Stage.PROPOSED;
       continueWaiting();
+    }
+  }
+
+  /** A candidate is accepted in a later revision than its own. */
+  private void failAsReplaced(SchemaState state) {
+    if (state.version() < revision
+        || (stage == Stage.PROPOSED && state.version() == revision + 1)) {
+      context.fail(ErrorCode.CONDITION_FAILED, "a concurrent apply has replaced this schema");
+    } else {
+      context.fail(
+          ErrorCode.OUTCOME_UNKNOWN,
+          "a concurrent apply has replaced this schema, possibly after it was accepted; read the schema");
     }
   }
 
@@ -157,7 +206,7 @@ final class ApplyOperation {
     if (states.containsValue(TraversalIndexStatus.State.MEMORY_LIMIT)) {
       states.values().retainAll(Set.of(TraversalIndexStatus.State.MEMORY_LIMIT));
       context.fail(
-          ErrorCode.LIMIT_EXCEEDED,
+          ErrorCode.PARTIALLY_APPLIED,
           "the schema is in force, but its traversal_index needs more than index.memory.size on the nodes %s, which read the shards instead, while other index nodes keep their earlier index; raise that setting, or declare less"
               .formatted(states.keySet()));
     } else if (!states.containsValue(TraversalIndexStatus.State.BUILDING)) {
@@ -172,10 +221,15 @@ final class ApplyOperation {
   private void continueWaiting() {
     long waitNs = TimeUnit.MILLISECONDS.toNanos(Integer.toUnsignedLong(request.getWaitMs()));
     if (request.hasWaitMs() && loop.getNowNs() - startNs >= waitNs) {
-      context.respond(ApplySchemaResponse.newBuilder().setPendingChange(revision).build());
+      long flag = stage == Stage.ACCEPTED && marksAcceptedChanges() ? ACCEPTED_FLAG : 0;
+      context.respond(ApplySchemaResponse.newBuilder().setPendingChange(revision | flag).build());
     } else {
       schedulePoll();
     }
+  }
+
+  private boolean marksAcceptedChanges() {
+    return loop.getTopology().getFeatureLevel() >= 2;
   }
 
   private void failRequest(ErrorDetail cause) {

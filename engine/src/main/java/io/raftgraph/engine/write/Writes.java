@@ -98,6 +98,7 @@ public final class Writes {
             WriteRequest.class,
             (bytes, offset, length, _, context) ->
                 coordinator.handleRequest(bytes, offset, length, context));
+    KeyClaims.install(loop);
     memoryLimit.monitorLoop(loop, replicas);
 
     WriteAdmission admission = new WriteAdmission(loop.getSettings(), capacity, deletions);

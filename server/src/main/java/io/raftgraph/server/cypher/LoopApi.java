@@ -5,6 +5,7 @@ import io.raftgraph.cypher.budget.Budget;
 import io.raftgraph.engine.Engine;
 import io.raftgraph.engine.admission.RequestPriority;
 import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.wire.proto.ClaimKeyRequest;
 import io.raftgraph.graph.schema.CompiledSchema;
 import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.RaftGraphException;
@@ -50,6 +51,11 @@ record LoopApi(
           Errors.createDetail(
               ErrorCode.OUTCOME_UNKNOWN,
               "this node is stopping, and node.shutdown_timeout has passed"));
+  private static final Reply CLAIM_EXIT_REPLY =
+      new Reply(
+          new byte[0],
+          Errors.createDetail(
+              ErrorCode.UNAVAILABLE, "this node is stopping; retry on another node"));
 
   @Override
   public List<byte[]> readAll(List<? extends MessageLite> requests, Budget budget) {
@@ -59,7 +65,15 @@ record LoopApi(
     }
     List<byte[]> responses = new ArrayList<>(requests.size());
     RequestBatch batch = createBatch(requests, budget.getLimits().maxMemoryBytes());
-    for (Reply reply : run.get().awaitResult(submitBatch(batch))) {
+    List<Reply> replies;
+    try {
+      replies =
+          run.get()
+              .awaitResult(submitBatch(batch.setResponseMemory(run.get().createReservation())));
+    } finally {
+      batch.releaseResponses();
+    }
+    for (Reply reply : replies) {
       if (reply.error() != null) {
         throw new RaftGraphException(reply.error());
       }
@@ -81,6 +95,12 @@ record LoopApi(
   @Override
   public Reply applySchema(ApplySchemaRequest request) {
     return runWrites(AccessRole.ROLE_ADMIN, List.of(request), () -> false).getFirst();
+  }
+
+  /** Waits for the reply even after a cancellation. */
+  Reply claimKey(ClaimKeyRequest request) {
+    Reply reply = runWrites(AccessRole.ROLE_WRITE, List.of(request), () -> false).getFirst();
+    return reply.equals(EXIT_REPLY) ? CLAIM_EXIT_REPLY : reply;
   }
 
   @Override

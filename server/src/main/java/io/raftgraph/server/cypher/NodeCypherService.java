@@ -45,6 +45,8 @@ public final class NodeCypherService implements CypherService {
   /** Statements and open transactions take at most this fraction of the heap. */
   private static final int HEAP_DIVISOR = 4;
 
+  private static final int PLAN_CACHE_HEAP_DIVISOR = 32;
+
   /** A longer statement can take a second to compile, without a point at which it yields. */
   private static final int MAX_INLINE_COMPILE_LENGTH = 2048;
 
@@ -60,7 +62,8 @@ public final class NodeCypherService implements CypherService {
   private record SchemaIndexes(CompiledSchema schema, Set<IndexedProperty> indexes) {}
 
   private volatile SchemaIndexes schemaIndexes = new SchemaIndexes(CompiledSchema.EMPTY, Set.of());
-  private final StatementCompiler compiler = new StatementCompiler();
+  private final StatementCompiler compiler =
+      new StatementCompiler(Runtime.getRuntime().maxMemory() / PLAN_CACHE_HEAP_DIVISOR);
   private final Executor compileExecutor =
       Executors.newSingleThreadExecutor(
           ThreadScheduling.createLowPriorityBuilder().name("cypher-compiler").factory());
@@ -137,7 +140,7 @@ public final class NodeCypherService implements CypherService {
     return runningCount.get() == 0;
   }
 
-  /** Returns the memory limit of one statement. */
+  @Override
   public long getMaxMemoryBytes() {
     return defaultLimits.maxMemoryBytes();
   }
@@ -222,14 +225,17 @@ public final class NodeCypherService implements CypherService {
 
   CompiledStatement compileStatement(String text, StatementRun run) {
     Set<IndexedProperty> indexes = getIndexedProperties();
-    CompiledStatement cached = compiler.findCached(text, indexes);
-    if (cached != null) {
-      return cached;
+    StatementCompiler.Entry entry = compiler.findCached(text, indexes);
+    if (entry == null) {
+      entry =
+          text.length() <= MAX_INLINE_COMPILE_LENGTH
+              ? compiler.compile(text, indexes)
+              : run.awaitResult(
+                  CompletableFuture.supplyAsync(
+                      () -> compiler.compile(text, indexes), compileExecutor));
     }
-    return text.length() <= MAX_INLINE_COMPILE_LENGTH
-        ? compiler.compile(text, indexes)
-        : run.awaitResult(
-            CompletableFuture.supplyAsync(() -> compiler.compile(text, indexes), compileExecutor));
+    run.reservePlan(entry.bytes());
+    return entry.statement();
   }
 
   @SuppressWarnings("ReferenceEquality")

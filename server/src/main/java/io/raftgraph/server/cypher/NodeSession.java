@@ -20,6 +20,7 @@ import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.server.audit.AuditCaller;
 import io.raftgraph.server.cypher.store.NativeErrors;
 import io.raftgraph.server.cypher.store.NativeGraph;
+import io.raftgraph.server.cypher.store.TransactionClaim;
 import io.raftgraph.server.security.Principal;
 import java.time.Instant;
 import java.util.List;
@@ -35,7 +36,17 @@ final class NodeSession implements CypherSession {
   private static final Logger LOG = LoggerFactory.getLogger(NodeSession.class);
 
   private record OpenTransaction(
-      TransactionOptions options, EngineLoop loop, NativeGraph graph, Transaction transaction) {}
+      TransactionOptions options,
+      EngineLoop loop,
+      NativeGraph graph,
+      Transaction transaction,
+      @Nullable TransactionClaim claim) {
+    void acquireClaim() {
+      if (claim != null) {
+        claim.acquire();
+      }
+    }
+  }
 
   private final NodeCypherService service;
   private final Principal principal;
@@ -44,6 +55,10 @@ final class NodeSession implements CypherSession {
   private final RandomGenerator random;
   private final StatementMemory.Reservation memory;
   private @Nullable OpenTransaction open;
+
+  /** Whether {@link #open} has begun a writing statement. */
+  private boolean isWriting;
+
   private volatile @Nullable StatementRun currentRun;
   private volatile boolean isCancelled;
 
@@ -85,26 +100,28 @@ final class NodeSession implements CypherSession {
     service.checkNotStopping();
     Engine engine = service.requireEngine();
     EngineLoop loop = engine.getNode().getLoops().get(loopIndex);
-    NativeGraph graph =
-        new NativeGraph(
-            new LoopApi(
-                engine,
-                loop,
-                service.getDispatcher(loopIndex),
-                principal,
-                service.getAuditLog(),
-                caller,
-                service.getShardCount(),
-                () -> requireNonNull(currentRun)),
-            options,
-            random);
+    LoopApi api =
+        new LoopApi(
+            engine,
+            loop,
+            service.getDispatcher(loopIndex),
+            principal,
+            service.getAuditLog(),
+            caller,
+            service.getShardCount(),
+            () -> requireNonNull(currentRun));
+    NativeGraph graph = new NativeGraph(api, options, random);
+    isWriting = false;
     open =
         new OpenTransaction(
             options,
             loop,
             graph,
             new Transaction(
-                graph, () -> readClusterTime(engine.getClock()), random, options.allowPartial()));
+                graph, () -> readClusterTime(engine.getClock()), random, options.allowPartial()),
+            options.requestId().isEmpty()
+                ? null
+                : new TransactionClaim(options.requestId(), random.nextInt(), api::claimKey));
   }
 
   /** Until a majority of the nodes has taken part, the clock may show this node's wall time. */
@@ -169,6 +186,12 @@ final class NodeSession implements CypherSession {
       throw CypherException.createUnsupported(
           "CALL IN TRANSACTIONS in an explicit transaction", null);
     }
+    if (statement.isWriting() && !statement.isExplain()) {
+      isWriting = true;
+      if (statement.commitsBatches()) {
+        current.acquireClaim();
+      }
+    }
     if (!statement.isWriting()) {
       run.enableSharedRound();
     }
@@ -200,6 +223,10 @@ final class NodeSession implements CypherSession {
   }
 
   private String commitTransaction(OpenTransaction current, StatementRun run) {
+    if (isWriting) {
+      // Also without mutations, because an earlier attempt's writes may be why there are none.
+      current.acquireClaim();
+    }
     current.transaction().commit(run.getBudget());
     open = null;
     return current.graph().getBookmark();
@@ -223,11 +250,16 @@ final class NodeSession implements CypherSession {
       errorKind = null;
       return result;
     } catch (CypherException e) {
-      errorKind = e.getKind();
-      throw e;
+      CypherException error =
+          isWriting && current.claim() != null && currentRun != null
+              ? current.claim().resolveFailure(e)
+              : e;
+      errorKind = error.getKind();
+      throw error;
     } catch (RuntimeException | StackOverflowError e) {
       LOG.error("a Cypher statement failed", e);
-      throw new CypherException(ErrorKind.INTERNAL, "Internal error; see the node's log");
+      errorKind = isWriting ? ErrorKind.OUTCOME_UNKNOWN : ErrorKind.INTERNAL;
+      throw new CypherException(errorKind, "Internal error; see the node's log");
     } finally {
       finishRun(errorKind);
     }

@@ -1,6 +1,7 @@
 package io.raftgraph.server.cypher;
 
 import com.google.protobuf.MessageLite;
+import io.raftgraph.cypher.error.CypherException;
 import io.raftgraph.engine.admission.RequestPriority;
 import io.raftgraph.engine.admission.RequestScheduler;
 import io.raftgraph.engine.admission.ScheduledRequest;
@@ -34,6 +35,9 @@ final class RequestBatch extends ScheduledRequest {
   private static final Logger LOG = LoggerFactory.getLogger(RequestBatch.class);
   private static final byte[] NO_RESPONSE = new byte[0];
 
+  /** The reservation of each running statement covers responses of this size. */
+  private static final int FREE_RESPONSE_BYTES = 64 << 10;
+
   private final EngineLoop loop;
   private final RequestDispatcher dispatcher;
   private final RequestScheduler scheduler;
@@ -48,6 +52,10 @@ final class RequestBatch extends ScheduledRequest {
   private final CompletableFuture<List<Reply>> result = new CompletableFuture<>();
   private @Nullable SharedRound sharedRound;
   private BooleanSupplier isAbandoned = () -> false;
+
+  /** Guarded by this. */
+  private StatementMemory.@Nullable Reservation responseMemory;
+
   private boolean isAdmitted;
   private int pendingCount;
   private long responseBytes;
@@ -85,6 +93,31 @@ final class RequestBatch extends ScheduledRequest {
   RequestBatch setSharedRound(@Nullable SharedRound round) {
     sharedRound = round;
     return this;
+  }
+
+  /** Charges the responses to {@code reservation} until {@link #releaseResponses}. */
+  synchronized RequestBatch setResponseMemory(StatementMemory.Reservation reservation) {
+    responseMemory = reservation;
+    return this;
+  }
+
+  /** Thread-safe. */
+  synchronized void releaseResponses() {
+    if (responseMemory != null) {
+      responseMemory.resize(0);
+      responseMemory = null;
+    }
+  }
+
+  private synchronized @Nullable ErrorDetail tryReserveResponses() {
+    try {
+      if (responseMemory != null) {
+        responseMemory.resize(responseBytes);
+      }
+      return null;
+    } catch (CypherException e) {
+      return Errors.createDetail(ErrorCode.OVERLOADED, String.valueOf(e.getMessage()));
+    }
   }
 
   /** Cancelling the returned future cancels the reads. */
@@ -229,6 +262,11 @@ final class RequestBatch extends ScheduledRequest {
             Errors.createDetail(
                 ErrorCode.LIMIT_EXCEEDED,
                 "The statement exceeded its limit of " + maxResponseBytes + " bytes of memory"));
+        return;
+      }
+      ErrorDetail refusal = responseBytes > FREE_RESPONSE_BYTES ? tryReserveResponses() : null;
+      if (refusal != null) {
+        fail(refusal);
       } else {
         recordReply(
             index, new Reply(Arrays.copyOfRange(encodedResponse, offset, offset + length), null));

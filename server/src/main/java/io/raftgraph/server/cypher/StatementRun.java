@@ -56,6 +56,7 @@ final class StatementRun {
   private @Nullable SharedRound sharedRound;
   private boolean isMarkedLong;
   private long peakBytes;
+  private long planBytes;
 
   /** The time spent waiting for the client, which the budget's clock leaves out. */
   private long pausedNs;
@@ -91,6 +92,17 @@ final class StatementRun {
 
   Budget getBudget() {
     return budget;
+  }
+
+  /** Charges the statement's plan to the node, because the cache may evict it meanwhile. */
+  void reservePlan(long bytes) {
+    planBytes = bytes;
+    reserveMemory(peakBytes);
+  }
+
+  /** Returns an empty reservation, for memory that an event loop allocates for the statement. */
+  StatementMemory.Reservation createReservation() {
+    return service.createReservation();
   }
 
   /** Makes the statement long from its start. */
@@ -216,8 +228,8 @@ final class StatementRun {
 
   private long reserveMemory(long statementBytes) {
     peakBytes = Math.max(peakBytes, statementBytes);
-    long writeBytes = bufferedBytes.getAsLong();
-    return memory.resize(peakBytes + writeBytes) - writeBytes;
+    long otherBytes = planBytes + bufferedBytes.getAsLong();
+    return memory.resize(peakBytes + otherBytes) - otherBytes;
   }
 
   private void updateListing() {

@@ -19,16 +19,12 @@ import io.raftgraph.server.cypher.json.JsonStatement;
 import io.raftgraph.server.security.Principal;
 import java.io.ByteArrayOutputStream;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
 
 /**
  * One {@code POST /v1/cypher}. The result is buffered, so that the status also covers the last
  * record and the commit.
  */
 final class CypherCall implements HttpConnection.BodyReader {
-  private static final long CANCELLATION_POLL_MS = 500;
-
   private final NodeCypherService service;
   private final CypherSession session;
   private final Channel channel;
@@ -53,22 +49,15 @@ final class CypherCall implements HttpConnection.BodyReader {
       return CompletableFuture.completedFuture(
           HttpResponses.createError(RequestDispatcher.OVERLOADED));
     }
-    Future<?> poll =
-        channel
-            .eventLoop()
-            .scheduleWithFixedDelay(
-                this::pollCancellation,
-                CANCELLATION_POLL_MS,
-                CANCELLATION_POLL_MS,
-                TimeUnit.MILLISECONDS);
-    return CompletableFuture.supplyAsync(() -> runStatement(body), Thread::startVirtualThread)
-        .whenCompleteAsync((_, _) -> poll.cancel(false), channel.eventLoop());
+    if (HttpConnection.isCancelled(channel)) {
+      cancelRequest();
+    }
+    return CompletableFuture.supplyAsync(() -> runStatement(body), Thread::startVirtualThread);
   }
 
-  private void pollCancellation() {
-    if (HttpConnection.isCancelled(channel)) {
-      session.cancel();
-    }
+  @Override
+  public void cancelRequest() {
+    session.cancel();
   }
 
   private FullHttpResponse runStatement(byte[] body) {
@@ -113,10 +102,11 @@ final class CypherCall implements HttpConnection.BodyReader {
             (long) count + length,
             "The result exceeds the limit of %d bytes; add a LIMIT, or stream it over Bolt");
       }
-      super.write(bytes, offset, length);
-      if (!isCommitted) {
-        memory.resize(requestBytes + buf.length);
+      long requiredBytes = (long) count + length;
+      if (!isCommitted && requiredBytes > buf.length) {
+        memory.resize(requestBytes + Math.max(requiredBytes, 2L * buf.length));
       }
+      super.write(bytes, offset, length);
     }
 
     FullHttpResponse toResponse() {

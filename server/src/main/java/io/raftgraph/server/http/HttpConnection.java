@@ -13,6 +13,7 @@ import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -59,7 +60,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   /** A handler that receives the body. For all others, the body is discarded as it arrives. */
-  interface BodyReader extends BodyHandler {}
+  interface BodyReader extends BodyHandler {
+    /** Called on the channel's loop when the client no longer waits. */
+    default void cancelRequest() {}
+  }
 
   /** JSON needs more bytes than the protobuf encoding, to which the request limit applies. */
   static final int MAX_BODY_BYTES = 16 << 20;
@@ -90,6 +94,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private boolean isReceiving;
   private boolean isWriting;
   private boolean isAuthenticated;
+
+  /** A browser never half-closes, so the end of its input cancels at once. */
+  private boolean isBrowser;
 
   HttpConnection(HttpRouter router, ApiContext api, Channel channel) {
     this.router = router;
@@ -125,6 +132,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   public void channelInactive(ChannelHandlerContext context) {
     unprocessedInput.forEach(ReferenceCountUtil::release);
     unprocessedInput.clear();
+    cancelRequest();
     if (!isResponding) {
       discardBody();
     }
@@ -142,8 +150,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
           context
               .executor()
               .schedule(
-                  () -> channel.attr(CANCELLED).set(true),
-                  CANCELLATION_DELAY_SECONDS,
+                  this::cancelRequest,
+                  isBrowser ? 0 : CANCELLATION_DELAY_SECONDS,
                   TimeUnit.SECONDS);
       channel.closeFuture().addListener(_ -> cancellation.cancel(false));
       processInput();
@@ -155,6 +163,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     // The cause's message may quote the request.
     LOG.debug("closing an HTTP connection after {}", cause.getClass().getName());
     context.close();
+  }
+
+  private void cancelRequest() {
+    channel.attr(CANCELLED).set(true);
+    if (bodyHandler instanceof BodyReader reader) {
+      reader.cancelRequest();
+    }
   }
 
   private void handleIdleEvent(ChannelHandlerContext context, IdleStateEvent event) {
@@ -227,6 +242,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private void beginRequest(HttpRequest request) {
     isReceiving = true;
+    isBrowser = request.headers().contains(HttpHeaderNames.ORIGIN);
     boolean awaitsContinue = HttpUtil.is100ContinueExpected(request);
     Consumer<ErrorDetail> refuse = awaitsContinue ? this::closeWithError : this::beginRefusal;
     try {

@@ -261,6 +261,38 @@ class JavaDriverIT {
   }
 
   @Test
+  void computationEndsWithItsToken() {
+    String token = runTokenCommand("create computer --roles read");
+    cluster.awaitToken(token);
+    String endless =
+        "UNWIND range(1, 99999) AS a UNWIND range(1, 99999) AS b UNWIND range(1, 99999) AS c RETURN count(*)";
+    try (Driver driver = cluster.openDriver("bolt", 3, AuthTokens.bearer(token));
+        Session session = driver.session()) {
+      Transaction transaction = session.beginTransaction();
+      CompletableFuture<?> revocation =
+          CompletableFuture.runAsync(() -> runTokenCommand("revoke computer"));
+
+      assertFails(() -> transaction.run(endless).consume(), "Security.Unauthorized");
+      revocation.join();
+    }
+  }
+
+  @Test
+  void followerReadReportsItsLag() {
+    TransactionConfig follower =
+        TransactionConfig.builder().withMetadata(Map.of("consistency", "FOLLOWER")).build();
+    try (Driver driver = cluster.openDriver("bolt", 2);
+        Session session = driver.session()) {
+      assertThat(
+              session
+                  .run("MATCH (n:any {key: 'k'}) RETURN n", follower)
+                  .consume()
+                  .gqlStatusObjects())
+          .anyMatch(status -> status.statusDescription().contains("lag_ms="));
+    }
+  }
+
+  @Test
   void openResultEndsWithItsToken() {
     String token = runTokenCommand("create streamer --roles read");
     cluster.awaitToken(token);

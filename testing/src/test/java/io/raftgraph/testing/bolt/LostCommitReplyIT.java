@@ -11,7 +11,9 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -24,6 +26,8 @@ import org.neo4j.driver.Driver;
 import org.neo4j.driver.GraphDatabase;
 import org.neo4j.driver.Session;
 import org.neo4j.driver.Transaction;
+import org.neo4j.driver.TransactionConfig;
+import org.neo4j.driver.exceptions.DatabaseException;
 import org.neo4j.driver.exceptions.Neo4jException;
 
 /** The Java driver repeats a managed transaction whose connection ends during its commit. */
@@ -31,6 +35,9 @@ import org.neo4j.driver.exceptions.Neo4jException;
 class LostCommitReplyIT {
   private static final String ENDPOINTS =
       "MERGE (a:account {key: '%s'}) MERGE (m:merchant {key: 'm'}) ";
+
+  /** More than the 2 s from which a loop counts a gap as a stall. */
+  private static final int PAUSE_SECONDS = 3;
 
   @TempDir static Path directory;
   private static TestCluster cluster;
@@ -46,7 +53,10 @@ class LostCommitReplyIT {
     cluster.close();
   }
 
-  /** The second count is an expected failure: Bolt gives a repeated transaction no identity. */
+  /**
+   * The second count is an expected failure: Bolt gives a repeated transaction no identity of its
+   * own.
+   */
   @Test
   @Order(1)
   void lostReplyRepeatsACreateButNotAMerge() throws IOException {
@@ -54,9 +64,48 @@ class LostCommitReplyIT {
     assertThat(countPaymentsAfterLostReply("created", "CREATE (a)-[:paid]->(m)")).isEqualTo(2);
   }
 
-  /** Runs last, because it leaves the cluster without a majority. */
+  @Test
+  @Order(1)
+  void requestIdKeepsTheRepeatFromWriting() throws IOException {
+    TransactionConfig config =
+        TransactionConfig.builder().withMetadata(Map.of("raftgraph_request_id", "p1")).build();
+    String write = ENDPOINTS.formatted("identified") + "CREATE (a)-[:paid]->(m)";
+    try (CommitProxy proxy = new CommitProxy(true);
+        Driver driver = proxy.openDriver();
+        Session session = driver.session()) {
+      assertThatThrownBy(() -> session.executeWrite(tx -> tx.run(write).consume(), config))
+          .isInstanceOf(DatabaseException.class)
+          .hasMessageContaining("earlier attempt");
+
+      assertThat(JavaDriverIT.countPayments(driver, "identified")).isOne();
+    }
+  }
+
+  /** The client may have repeated the transaction on another node, and then undone it. */
   @Test
   @Order(2)
+  void commitThatWaitedDuringAPauseIsNotApplied() throws IOException {
+    try (CommitProxy proxy = new CommitProxy(false);
+        Driver driver = proxy.openDriver();
+        Session session = driver.session()) {
+      Transaction transaction = session.beginTransaction();
+      transaction.run(ENDPOINTS.formatted("paused") + "CREATE (a)-[:paid]->(m)").consume();
+      cluster.pauseNode(1);
+      CompletableFuture<Void> resume =
+          proxy.commitSent.thenRunAsync(
+              () -> cluster.resumeNode(1),
+              CompletableFuture.delayedExecutor(PAUSE_SECONDS, TimeUnit.SECONDS));
+
+      assertThatThrownBy(transaction::commit).hasMessageContaining("paused or stalled");
+
+      resume.join();
+      assertThat(JavaDriverIT.countPayments(driver, "paused")).isZero();
+    }
+  }
+
+  /** Runs last, because it leaves the cluster without a majority. */
+  @Test
+  @Order(3)
   void stoppingNodeAnswersACommitThatCannotEnd() throws IOException {
     try (CommitProxy proxy = new CommitProxy(false);
         Driver driver = proxy.openDriver();

@@ -174,6 +174,43 @@ class CypherIT {
   }
 
   @Test
+  void followerReadReportsItsLag() {
+    String statement = "MATCH (r:ready {key: 'r'}) OPTIONAL MATCH (r)-->(x) RETURN count(x)";
+
+    assertThat(post(statement, Map.of("consistency", "FOLLOWER")).parseJson().has("lag_ms"))
+        .isTrue();
+    assertThat(post(statement, Map.of()).parseJson().has("lag_ms")).isFalse();
+  }
+
+  @Test
+  void atomicTransactionMayExceedTheSizeOfARequest() {
+    HttpResult result =
+        post(
+            "MERGE (c:large {key: 'c'}) WITH c UNWIND range(1, 10) AS i CREATE (c)-[:note {text: $text}]->(c)",
+            Map.of("parameters", Map.of("text", "x".repeat(500_000))));
+
+    assertThat(result.body()).contains("\"edges_created\":10");
+    assertThat(post("MATCH (c:large {key: 'c'}) DETACH DELETE c", Map.of()).statusCode())
+        .isEqualTo(200);
+  }
+
+  @Test
+  void requestIdWritesAtMostOnce() {
+    String increment = "MERGE (c:once {key: 'c'}) SET c.n = coalesce(c.n, 0) + 1 / $divisor";
+    List<Integer> statusCodes =
+        Stream.of(0, 1, 1, 0)
+            .map(
+                divisor ->
+                    Map.<String, Object>of(
+                        "request_id", "r", "parameters", Map.of("divisor", divisor)))
+            .map(options -> post(increment, options).statusCode())
+            .toList();
+
+    assertThat(statusCodes).containsExactly(400, 200, 504, 504);
+    assertThat(post("MATCH (c:once {key: 'c'}) RETURN c.n", Map.of()).body()).contains("[[1]]");
+  }
+
+  @Test
   void runawayIsListedAndEndsByTimeoutByAnOperatorOrWithItsConnection() throws IOException {
     assertThat(post(RUNAWAY, Map.of("timeout_ms", 200)).body()).contains("TransactionTimedOut");
     awaitNoStatement();

@@ -26,7 +26,9 @@ class StatementCompilerTest {
   /** Half the default of a platform thread, and of the most that a virtual thread may use. */
   private static final int STACK_BYTES = 512 * 1024;
 
-  private final StatementCompiler compiler = new StatementCompiler();
+  private static final int CACHE_BYTES = 8 << 20;
+
+  private final StatementCompiler compiler = new StatementCompiler(CACHE_BYTES);
 
   @Test
   void cachesStatementsByText() {
@@ -50,12 +52,27 @@ class StatementCompilerTest {
               assertThat(
                       new TestDatabase()
                           .run(
-                              compiler.compile(text, Set.of()),
+                              compiler.compile(text, Set.of()).statement(),
                               parameters,
                               TestDatabase.createBudget())
                           .rows())
                   .containsExactly(List.of(50 * (limit * count - limit + 1)));
             });
+  }
+
+  @Test
+  void cacheIsBoundedByTheSizeOfThePlans() {
+    String prefix = nest("(1 < ", " < 2)", 9);
+    List<String> texts = IntStream.range(0, 100).mapToObj(i -> prefix + " AS c" + i).toList();
+    texts.forEach(text -> compiler.compile(text, Set.of()));
+
+    // Each plan has 512 copies of the innermost comparisons.
+    assertThat(compiler.compile(texts.getLast(), Set.of()).bytes()).isGreaterThan(200_000);
+    assertThat(texts)
+        .filteredOn(text -> compiler.findCached(text, Set.of()) != null)
+        .hasSizeBetween(1, CACHE_BYTES / 200_000);
+    assertThatThrownBy(() -> compiler.compile(nest("(1 < ", " < 2)", 14), Set.of()))
+        .hasMessageContaining("operands");
   }
 
   @Test

@@ -182,6 +182,7 @@ class IndexLifecycleTest {
       indexed.putVertex(VERTEX, 1);
 
       assertThatThrownBy(() -> indexed.applySchema(IndexedCluster.SCHEMA))
+          .hasMessageStartingWith("PARTIALLY_APPLIED: the schema is in force")
           .hasMessageContaining("index.memory.size on the nodes [4]");
       StatusResponse status =
           indexed.cluster.call(StatusRequest.getDefaultInstance(), StatusResponse.parser());

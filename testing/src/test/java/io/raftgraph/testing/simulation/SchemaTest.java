@@ -220,6 +220,24 @@ final class SchemaTest {
   }
 
   @Test
+  void acceptedChangeSucceedsAlthoughALaterOneFollowsIt() {
+    putPayments();
+    Schema first = parseSchema("{'vertices': {'account': {'indexes': ['a']}}}");
+    ApplySchemaRequest.Builder request =
+        ApplySchemaRequest.newBuilder().setSchema(first).setWaitMs(0);
+    cluster.stallBackgroundTasks(true);
+    ApplySchemaResponse pending = cluster.call(request.build(), ApplySchemaResponse.parser());
+    assertThat(pending.hasPendingChange()).isTrue();
+    cluster.stallBackgroundTasks(false);
+
+    long version = applySchema(parseSchema("{'vertices': {'account': {'indexes': ['a', 'b']}}}"));
+
+    request.clearWaitMs().setPendingChange(pending.getPendingChange());
+    assertThat(cluster.call(request.build(), ApplySchemaResponse.parser()).getVersion())
+        .isEqualTo(version);
+  }
+
+  @Test
   void expectedVersionPreventsALostUpdate() {
     long version = applySchema(TYPED);
     ApplySchemaRequest.Builder request = ApplySchemaRequest.newBuilder().setSchema(STRICT);

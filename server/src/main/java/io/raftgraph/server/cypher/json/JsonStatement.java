@@ -29,7 +29,8 @@ public record JsonStatement(
           "bookmark",
           "timeout_ms",
           "allow_partial",
-          "read_only");
+          "read_only",
+          "request_id");
 
   /** The heap size of a value and its entry in a list or map, without its text. */
   private static final int VALUE_BYTES = 80;
@@ -62,6 +63,10 @@ public record JsonStatement(
       throw createError(
           "timeout_ms must be an integer, bookmark a string, and read_only a boolean");
     }
+    if (!(fields.getOrDefault("request_id", "") instanceof String requestId)) {
+      throw createError("request_id must be a string");
+    }
+    fields.put(TransactionOptions.REQUEST_ID_ENTRY, requestId);
     return new JsonStatement(
         text,
         Values.asMap(parameters),

@@ -92,7 +92,7 @@ public final class IndexCatalog {
   private static CypherException convertError(ErrorDetail error, boolean wasSubmitted) {
     if (wasSubmitted
         || error.getCode() == ErrorCode.OUTCOME_UNKNOWN
-        || error.getCode() == ErrorCode.LIMIT_EXCEEDED) {
+        || error.getCode() == ErrorCode.PARTIALLY_APPLIED) {
       return createUnfinishedError(error.getMessage());
     }
     return error.getCode() == ErrorCode.CONDITION_FAILED

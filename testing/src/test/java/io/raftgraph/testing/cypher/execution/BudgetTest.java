@@ -7,6 +7,9 @@ import io.raftgraph.cypher.budget.Budget;
 import io.raftgraph.cypher.budget.Limits;
 import io.raftgraph.cypher.error.CypherException;
 import io.raftgraph.cypher.error.ErrorKind;
+import io.raftgraph.cypher.value.Edge;
+import io.raftgraph.cypher.value.EdgeId;
+import io.raftgraph.cypher.value.VertexId;
 import io.raftgraph.testing.cypher.fake.InMemoryGraph;
 import io.raftgraph.testing.cypher.fake.TestDatabase;
 import java.time.Duration;
@@ -171,5 +174,19 @@ class BudgetTest {
                 database.run(
                     "MATCH p = shortestPath((:v {key: '0'})-[*]->(:v {key: '65'})) RETURN p"))
         .hasMessageContaining("more than 64 hops");
+  }
+
+  @Test
+  void estimateIncludesNamesIdentitiesAndWideCharacters() {
+    Budget budget = TestDatabase.createBudget();
+    String text = "x".repeat(1000);
+    VertexId vertex = new VertexId(text, text);
+
+    assertThat(budget.estimateBytes(Map.of(text, 1L))).isGreaterThan(1000);
+    assertThat(budget.estimateBytes(vertex)).isGreaterThan(2000);
+    assertThat(budget.estimateBytes(new Edge(new EdgeId(vertex, text, vertex, ""), 0, Map.of(), 0)))
+        .isGreaterThan(5000);
+    assertThat(budget.estimateBytes(text)).isLessThan(1100);
+    assertThat(budget.estimateBytes(text + "\u20ac")).isGreaterThan(2000);
   }
 }

@@ -40,6 +40,9 @@ class ExpressionTest {
       [coalesce(null, 1, 1 / 0), coalesce(null, null)] => [1, null]
       toStringList([datetime({epochMillis: 0}), localdatetime('2026-01-02T03:04:05.100'), time('10:00+01:00'), localtime('10:00')]) => [1970-01-01T00:00:00Z, 2026-01-02T03:04:05.1, 10:00:00+01:00, 10:00:00]
       [timestamp(), datetime().epochMillis, (datetime() - duration('PT1H')).epochSeconds] => [1800000000000, 1800000000000, 1799996400]
+      datetime({epochMillis: 1719799200000, timezone: 'America/New_York', hour: 0, minute: 0}) => 2024-06-30T00:00-04:00[America/New_York]
+      datetime({epochSeconds: 1719799200, timezone: '-04:00', day: 1}) => 2024-06-01T22:00-04:00
+      datetime({epochMillis: 1792891800000, timezone: 'Europe/Berlin', minute: 0}) => 2026-10-25T02:00+01:00[Europe/Berlin]
       [datetime({epochMillis: 1}), date({timezone: '-12:00'})] => [1970-01-01T00:00:00.001Z, 2027-01-14]
       datetime('2026-10-25T02:30+01:00[Europe/Berlin]').epochSeconds - datetime('2026-10-25T02:30[Europe/Berlin]').epochSeconds => 3600
       datetime.truncate('hour', datetime('2026-10-25T02:30+01:00[Europe/Berlin]')) => 2026-10-25T02:00+01:00[Europe/Berlin]
@@ -120,5 +123,13 @@ class ExpressionTest {
                     Map.of("x", List.of(1)),
                     TestDatabase.createBudget()))
         .hasMessage("java.lang.Integer is not a Cypher type");
+  }
+
+  @Test
+  void idIsExactAsADouble() {
+    database.run("UNWIND range(1, 20) AS i CREATE (:n {key: 'k' + i})");
+
+    assertThat(database.queryText("MATCH (n) RETURN max(id(n)) < 2 ^ 53, count(DISTINCT id(n))"))
+        .isEqualTo("[[true, 20]]");
   }
 }
