@@ -22,8 +22,13 @@ final class EventQueue implements ChangeHandler {
 
   private final Queue<StreamEvent> events = new ArrayDeque<>();
   private final List<CompletableFuture<?>> flushes = new ArrayList<>();
+  private final int shardCount;
   private long queuedBytes;
   private boolean isClosed;
+
+  EventQueue(int shardCount) {
+    this.shardCount = shardCount;
+  }
 
   @Override
   public void onChange(ChangeEvent event) throws InterruptedException {
@@ -100,7 +105,7 @@ final class EventQueue implements ChangeHandler {
   }
 
   private void addMarker(String type, int shard, String token) throws InterruptedException {
-    addWithinLimit(new StreamEvent.Value(shard, token, RecordValues.createMarker(type, shard), 0));
+    addWithinLimit(new StreamEvent.Value(shard, token, RecordValues.createSnapshotMarker(type, shard, shardCount), 0));
   }
 
   private synchronized void addWithinLimit(StreamEvent event) throws InterruptedException {

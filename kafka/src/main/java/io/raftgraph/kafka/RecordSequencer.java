@@ -13,8 +13,9 @@ import org.apache.kafka.connect.source.SourceRecord;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns events into records with offsets. Connect stores an offset only with a record, so a token
- * that advances without one is published as a heartbeat. Owned by the task's thread.
+ * Turns events into records with offsets. Connect stores an offset only with a record, and a
+ * transformation may drop any change, so each shard also gets a periodic heartbeat. Owned by the
+ * task's thread.
  */
 final class RecordSequencer {
   static final long HEARTBEAT_INTERVAL_MS = 10_000;
@@ -22,6 +23,7 @@ final class RecordSequencer {
   private static final class ShardState {
     final Map<String, ?> partition;
     long recordCount;
+    RecordPosition position = RecordPosition.START;
     long nextHeartbeatMs = Long.MIN_VALUE;
     @Nullable String publishedToken;
 
@@ -52,16 +54,18 @@ final class RecordSequencer {
         (shard, offset) -> {
           ShardState state = getState(shard);
           state.recordCount = offset.recordCount();
+          state.position = offset.position();
           state.publishedToken = filter.equals(offset.filter()) ? offset.token() : null;
         });
   }
 
-  void addValue(int shard, String token, Map<String, @Nullable Object> value, long nowMs) {
+  void addValue(int shard, String token, Map<String, @Nullable Object> value) {
     ShardState state = getState(shard);
     state.publishedToken = token;
     state.unpublishedToken = null;
-    state.nextHeartbeatMs = nowMs + HEARTBEAT_INTERVAL_MS;
-    Map<String, ?> offset = new ShardOffset(token, filter, ++state.recordCount).toMap();
+    state.position = state.position.linkValue(value, token, filter);
+    Map<String, ?> offset =
+        new ShardOffset(token, filter, ++state.recordCount, state.position).toMap();
     SchemaAndValue converted = format.convertValue(value);
     // Equal keys share a partition, which keeps the shard's order.
     records.add(
@@ -79,16 +83,22 @@ final class RecordSequencer {
     ShardState state = getState(shard);
     state.unpublishedToken = token.equals(state.publishedToken) ? null : token;
     if (nowMs >= state.nextHeartbeatMs) {
-      publishPosition(shard, state, nowMs);
+      boolean isFirstPosition = state.nextHeartbeatMs == Long.MIN_VALUE;
+      state.nextHeartbeatMs = nowMs + HEARTBEAT_INTERVAL_MS;
+      if (!isFirstPosition || state.unpublishedToken != null) {
+        addHeartbeat(shard, token);
+      }
     }
   }
 
   /** Completes {@code result} once {@link #completeFlushes} has seen all present positions. */
-  void addFlush(CompletableFuture<@Nullable Void> result, long nowMs) {
+  void addFlush(CompletableFuture<@Nullable Void> result) {
     Map<Integer, Long> recordCounts = new HashMap<>();
     shards.forEach(
         (shard, state) -> {
-          publishPosition(shard, state, nowMs);
+          if (state.unpublishedToken != null) {
+            addHeartbeat(shard, state.unpublishedToken);
+          }
           recordCounts.put(shard, state.recordCount);
         });
     pendingFlushes.add(new PendingFlush(recordCounts, result));
@@ -119,10 +129,8 @@ final class RecordSequencer {
             });
   }
 
-  private void publishPosition(int shard, ShardState state, long nowMs) {
-    if (state.unpublishedToken != null) {
-      addValue(shard, state.unpublishedToken, RecordValues.createMarker("heartbeat", shard), nowMs);
-    }
+  private void addHeartbeat(int shard, String token) {
+    addValue(shard, token, RecordValues.createMarker("heartbeat", shard));
   }
 
   private ShardState getState(int shard) {

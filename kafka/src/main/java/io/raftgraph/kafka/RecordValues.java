@@ -1,5 +1,7 @@
 package io.raftgraph.kafka;
 
+import static java.util.Objects.requireNonNull;
+
 import io.raftgraph.client.Elements;
 import io.raftgraph.protocol.v1.Change;
 import io.raftgraph.protocol.v1.Edge;
@@ -22,6 +24,18 @@ final class RecordValues {
     value.put("type", type);
     value.put("shard", shard);
     return value;
+  }
+
+  /** {@code shardCount} tells a reader which shards of a replaced cluster no longer exist. */
+  static Map<String, @Nullable Object> createSnapshotMarker(
+      String type, int shard, int shardCount) {
+    Map<String, @Nullable Object> value = createMarker(type, shard);
+    value.put("shard_count", shardCount);
+    return value;
+  }
+
+  static long getSequence(Map<String, @Nullable Object> change) {
+    return (Long) requireNonNull(change.get("sequence"));
   }
 
   static Map<String, @Nullable Object> convertChange(int shard, Change change) {

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param filter {@link SourceConfig#describeFilter} of the stream that delivered {@code token}
  * @param recordCount rises with each record of the shard, which orders its offsets
  */
-record ShardOffset(String token, @Nullable String filter, long recordCount) {
+record ShardOffset(String token, @Nullable String filter, long recordCount, RecordPosition position) {
   private static final String SHARD = "shard";
   private static final String TOKEN = "token";
   private static final String FILTER = "filter";
@@ -52,7 +52,13 @@ record ShardOffset(String token, @Nullable String filter, long recordCount) {
     return new ShardOffset(
         token,
         offset.get(FILTER) instanceof String filter ? filter : null,
-        offset.get(RECORD_COUNT) instanceof Number count ? count.longValue() : 0);
+        offset.get(RECORD_COUNT) instanceof Number count ? count.longValue() : 0,
+        RecordPosition.parseOffset(offset));
+  }
+
+  /** Returns whether the remaining rows of a snapshot could not be numbered. */
+  boolean needsNewSnapshot() {
+    return position.snapshotId().isEmpty() && ResumeToken.decode(token).isInSnapshot();
   }
 
   /** Returns the committed offsets of those {@code shards} that have one. Blocks. */
@@ -72,8 +78,13 @@ record ShardOffset(String token, @Nullable String filter, long recordCount) {
   }
 
   Map<String, ?> toMap() {
-    return filter == null
-        ? Map.of(TOKEN, token, RECORD_COUNT, recordCount)
-        : Map.of(TOKEN, token, FILTER, filter, RECORD_COUNT, recordCount);
+    Map<String, Object> offset = new HashMap<>();
+    offset.put(TOKEN, token);
+    if (filter != null) {
+      offset.put(FILTER, filter);
+    }
+    offset.put(RECORD_COUNT, recordCount);
+    position.addToOffset(offset);
+    return offset;
   }
 }

@@ -3,6 +3,7 @@ package io.raftgraph.kafka;
 import io.raftgraph.client.RaftGraphClient;
 import io.raftgraph.client.stream.ChangeConsumer;
 import io.raftgraph.client.stream.ConsumerBuilder;
+import io.raftgraph.client.stream.StartPosition;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.Change;
 import io.raftgraph.protocol.v1.ErrorCode;
@@ -26,7 +27,7 @@ final class ShardStreams implements AutoCloseable {
 
   private final OffsetStorageReader offsetReader;
   private final List<Integer> shards;
-  private final EventQueue queue = new EventQueue();
+  private final EventQueue queue;
   private final RecordSequencer sequencer;
   private final List<ChangeConsumer> consumers = new ArrayList<>();
   private long nextOffsetReadMs = Long.MIN_VALUE;
@@ -38,12 +39,18 @@ final class ShardStreams implements AutoCloseable {
       List<Integer> shards) {
     this.offsetReader = offsetReader;
     this.shards = shards;
+    queue = new EventQueue(client.getTopology().getShardCount());
     Map<Integer, ShardOffset> offsets = ShardOffset.readOffsets(offsetReader, shards);
     Map<Integer, String> tokens = new HashMap<>();
+    List<Integer> snapshotShards = new ArrayList<>();
     offsets.forEach(
         (shard, offset) -> {
           checkFilter(config, shard, offset);
-          tokens.put(shard, offset.token());
+          if (offset.needsNewSnapshot()) {
+            snapshotShards.add(shard);
+          } else {
+            tokens.put(shard, offset.token());
+          }
         });
     sequencer =
         new RecordSequencer(
@@ -53,9 +60,11 @@ final class ShardStreams implements AutoCloseable {
             offsets);
 
     // One consumer would refuse a start time beside tokens, because it may be a relative time.
-    List<Integer> newShards = shards.stream().filter(shard -> !tokens.containsKey(shard)).toList();
+    List<Integer> newShards = shards.stream().filter(shard -> !offsets.containsKey(shard)).toList();
     startConsumer(ChangeConsumer.newBuilder(client).setStart(config.getStart()), config, newShards);
     startConsumer(ChangeConsumer.newBuilder(client).setTokens(tokens), config, tokens.keySet());
+    startConsumer(
+        ChangeConsumer.newBuilder(client).setStart(StartPosition.snapshot()), config, snapshotShards);
   }
 
   /**
@@ -68,11 +77,11 @@ final class ShardStreams implements AutoCloseable {
     long nowMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
     for (StreamEvent event : events) {
       if (event instanceof StreamEvent.Value value) {
-        sequencer.addValue(value.shard(), value.token(), value.value(), nowMs);
+        sequencer.addValue(value.shard(), value.token(), value.value());
       } else if (event instanceof StreamEvent.Position position) {
         sequencer.addPosition(position.shard(), position.token(), nowMs);
       } else if (event instanceof StreamEvent.Flush flush) {
-        sequencer.addFlush(flush.result(), nowMs);
+        sequencer.addFlush(flush.result());
       } else if (event instanceof StreamEvent.Failure failure) {
         throw convertFailure(failure.cause());
       }

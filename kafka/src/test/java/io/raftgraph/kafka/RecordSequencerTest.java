@@ -3,6 +3,7 @@ package io.raftgraph.kafka;
 import static io.raftgraph.kafka.RecordSequencer.HEARTBEAT_INTERVAL_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -10,30 +11,40 @@ import org.junit.jupiter.api.Test;
 
 class RecordSequencerTest {
   private final RecordSequencer sequencer =
-      new RecordSequencer("changes", ValueFormat.MAP, "all", Map.of(0, createOffset(7)));
+      new RecordSequencer("changes", ValueFormat.MAP, "all", Map.of(0, createOffset(7), 1, createOffset(0)));
 
   @Test
-  void tokenThatAdvancesWithoutChangesIsPublishedOncePerInterval() {
+  void idleShardGetsOneHeartbeatPerInterval() {
     sequencer.addPosition(0, "stored", 0);
+    sequencer.addPosition(0, "a", HEARTBEAT_INTERVAL_MS - 1);
     assertThat(removeTokens()).isEmpty();
 
-    sequencer.addPosition(0, "a", 0);
-    sequencer.addPosition(0, "b", HEARTBEAT_INTERVAL_MS - 1);
-    sequencer.addPosition(0, "c", HEARTBEAT_INTERVAL_MS);
-    sequencer.addPosition(0, "c", 5 * HEARTBEAT_INTERVAL_MS);
+    sequencer.addPosition(0, "b", HEARTBEAT_INTERVAL_MS);
+    sequencer.addPosition(0, "b", 2 * HEARTBEAT_INTERVAL_MS - 1);
+    sequencer.addPosition(0, "b", 2 * HEARTBEAT_INTERVAL_MS);
 
-    assertThat(removeTokens()).containsExactly("a", "c");
+    assertThat(removeTokens()).containsExactly("b", "b");
+  }
+
+  @Test
+  void recordsThatATransformationMayDropPostponeNoHeartbeat() {
+    sequencer.addPosition(0, "stored", 0);
+    sequencer.addValue(0, "a", new HashMap<>());
+    sequencer.addPosition(0, "a", HEARTBEAT_INTERVAL_MS);
+
+    assertThat(removeTokens()).containsExactly("a", "a");
   }
 
   @Test
   void flushWaitsUntilTheLastPositionOfEveryShardIsStored() {
-    sequencer.addValue(0, "a", Map.of(), 0);
+    sequencer.addPosition(0, "stored", 0);
+    sequencer.addValue(0, "a", new HashMap<>());
     sequencer.addPosition(0, "b", 0);
-    sequencer.addValue(1, "c", Map.of(), 0);
+    sequencer.addValue(1, "c", new HashMap<>());
     CompletableFuture<Void> flush = new CompletableFuture<>();
 
-    sequencer.addFlush(flush, 0);
-    sequencer.addValue(1, "d", Map.of(), 0);
+    sequencer.addFlush(flush);
+    sequencer.addValue(1, "d", new HashMap<>());
 
     assertThat(removeTokens()).containsExactly("a", "c", "b", "d");
     sequencer.completeFlushes(Map.of(0, createOffset(9)));
@@ -46,17 +57,18 @@ class RecordSequencerTest {
 
   @Test
   void flushNeverPublishesAPositionBeforeTheLastRecord() {
-    sequencer.addValue(0, "a", Map.of(), 0);
+    sequencer.addPosition(0, "stored", 0);
+    sequencer.addValue(0, "a", new HashMap<>());
     sequencer.addPosition(0, "b", 0);
-    sequencer.addValue(0, "c", Map.of(), 0);
+    sequencer.addValue(0, "c", new HashMap<>());
 
-    sequencer.addFlush(new CompletableFuture<>(), 0);
+    sequencer.addFlush(new CompletableFuture<>());
 
     assertThat(removeTokens()).containsExactly("a", "c");
   }
 
   private static ShardOffset createOffset(long recordCount) {
-    return new ShardOffset("stored", "all", recordCount);
+    return new ShardOffset("stored", "all", recordCount, new RecordPosition("h", 1, "", 0));
   }
 
   private List<Object> removeTokens() {

@@ -32,6 +32,11 @@ final class ExpectedRecords {
     return new HttpResult(200, text).parseJson();
   }
 
+  /** Parses a record's value, without the fields that a stream's change lacks. */
+  static JsonNode parseValue(String text) {
+    return ((ObjectNode) parseJson(text)).without(List.of("history", "previous_sequence"));
+  }
+
   static List<JsonNode> selectValues(List<JsonNode> values, String type) {
     return values.stream().filter(value -> value.get("type").asText().equals(type)).toList();
   }
@@ -50,6 +55,13 @@ final class ExpectedRecords {
     assertThat(types.get(rows.size() + 1)).isEqualTo("snapshot_end");
 
     int snapshotChangeCount = allChanges.size() - changes.size();
+    JsonNode end = selectValues(values, "snapshot_end").getFirst();
+    assertThat(end.get("sequence").asInt()).isEqualTo(snapshotChangeCount);
+    assertThat(end.get("row_count").asInt()).isEqualTo(rows.size());
+    for (int index = 0; index < rows.size(); index++) {
+      assertThat(rows.get(index).get("row_number").asInt()).isEqualTo(index + 1);
+      assertThat(rows.get(index).get("snapshot_id")).isEqualTo(end.get("snapshot_id"));
+    }
     assertThat(snapshotChangeCount).isNotNegative();
     assertThat(changes).isEqualTo(allChanges.subList(snapshotChangeCount, allChanges.size()));
     assertThat(applyValues(rows))

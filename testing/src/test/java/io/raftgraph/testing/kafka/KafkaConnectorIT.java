@@ -1,7 +1,7 @@
 package io.raftgraph.testing.kafka;
 
 import static io.raftgraph.testing.kafka.ExpectedRecords.checkSnapshotAndChanges;
-import static io.raftgraph.testing.kafka.ExpectedRecords.parseJson;
+import static io.raftgraph.testing.kafka.ExpectedRecords.parseValue;
 import static io.raftgraph.testing.kafka.ExpectedRecords.readChanges;
 import static io.raftgraph.testing.kafka.ExpectedRecords.selectValues;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -55,6 +55,7 @@ class KafkaConnectorIT {
           pollUntil(consumer, () -> values.contains(changes.getLast()));
           checkSnapshotAndChanges(values, changes);
           assertThat(selectValues(values, "snapshot_row")).isNotEmpty();
+          assertThat(values.getFirst().get("shard_count").asInt()).isEqualTo(SHARD_COUNT);
         }
       }
     }
@@ -136,7 +137,7 @@ class KafkaConnectorIT {
     int shard = Integer.parseInt(record.key());
     assertThat(partitionsByShard.computeIfAbsent(shard, _ -> record.partition()))
         .isEqualTo(record.partition());
-    valuesByShard.get(shard).add(parseJson(record.value()));
+    valuesByShard.get(shard).add(parseValue(record.value()));
   }
 
   private static KafkaConsumer<String, String> createConsumer(KafkaProcesses kafka) {

@@ -1,7 +1,7 @@
 package io.raftgraph.testing.kafka;
 
 import static io.raftgraph.testing.kafka.ExpectedRecords.checkSnapshotAndChanges;
-import static io.raftgraph.testing.kafka.ExpectedRecords.parseJson;
+import static io.raftgraph.testing.kafka.ExpectedRecords.parseValue;
 import static io.raftgraph.testing.kafka.ExpectedRecords.readChanges;
 import static io.raftgraph.testing.kafka.ExpectedRecords.selectValues;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -86,6 +86,19 @@ class SourceTaskIT {
   }
 
   @Test
+  void offsetInsideASnapshotWithoutARowCountBeginsANewSnapshot() throws Exception {
+    writePayments("before");
+    config.put("start", "snapshot");
+    copyOneRecordPerTask("snapshot_row", 2);
+    storedOffsets.replaceAll((_, offset) -> Map.of("token", offset.get("token")));
+    values.clear();
+
+    copyOneRecordPerTask("snapshot_end", 1);
+
+    checkSnapshotAndChanges(values, readChanges(cluster, 0));
+  }
+
+  @Test
   void restartBeforeTheFirstOffsetSkipsNothing() throws Exception {
     restartTask();
     pollRecords();
@@ -167,7 +180,7 @@ class SourceTaskIT {
     while (selectValues(values, type).size() < count) {
       restartTask();
       SourceRecord record = pollRecords().getFirst();
-      values.add(parseJson((String) record.value()));
+      values.add(parseValue((String) record.value()));
       storedOffsets.put(record.sourcePartition(), record.sourceOffset());
     }
     task.stop();
