@@ -7,9 +7,7 @@ import io.raftgraph.protocol.v1.StreamBatch;
 import io.raftgraph.server.stream.StreamLineWriter;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Prints events as JSON Lines, a batch at a time. A token counts only once its batch is written.
@@ -19,23 +17,18 @@ final class LinePrinter implements ChangeHandler {
   private final StreamLineWriter lines = new StreamLineWriter(buffer);
   private final LineOutput output;
   private final boolean printsHeartbeats;
-  private final Map<Integer, String> printedTokens;
+  private final TokenSaver tokens;
 
-  LinePrinter(LineOutput output, boolean printsHeartbeats, Map<Integer, String> startTokens)
+  LinePrinter(LineOutput output, boolean printsHeartbeats, TokenSaver tokens)
       throws IOException {
     this.output = output;
     this.printsHeartbeats = printsHeartbeats;
-    this.printedTokens = new ConcurrentHashMap<>(startTokens);
-  }
-
-  /** Returns a live, thread-safe view of each shard's last printed position. */
-  Map<Integer, String> getPrintedTokens() {
-    return printedTokens;
+    this.tokens = tokens;
   }
 
   @Override
   public CompletableFuture<?> flushOutput() {
-    return output.syncOutput();
+    return tokens.flushTokens();
   }
 
   @Override
@@ -66,12 +59,17 @@ final class LinePrinter implements ChangeHandler {
   @Override
   public void onToken(int shard, String token) throws IOException, InterruptedException {
     lines.flush();
-    if (printsHeartbeats && buffer.size() == 0) {
-      lines.writeMarker(shard, token, StreamBatch.Type.HEARTBEAT);
-      lines.flush();
+    if (buffer.size() > 0) {
+      tokens.saveStartTokens();
+    } else {
+      tokens.recordHeartbeat(shard, token);
+      if (printsHeartbeats) {
+        lines.writeMarker(shard, token, StreamBatch.Type.HEARTBEAT);
+        lines.flush();
+      }
     }
     output.writeLines(buffer.toByteArray());
     buffer.reset();
-    printedTokens.put(shard, token);
+    tokens.recordPrintedToken(shard, token);
   }
 }

@@ -145,7 +145,7 @@ public final class StreamCommand implements Callable<Integer> {
         tokens = builder.resolveStartTokens();
         resumeFile.saveTokens(tokens);
       }
-      LinePrinter printer = new LinePrinter(lines, printsHeartbeats, tokens);
+      LinePrinter printer = new LinePrinter(lines, printsHeartbeats, new TokenSaver(lines, resumeFile, tokens));
       try (ChangeConsumer consumer = builder.setTokens(tokens).start(printer)) {
         runConsumer(consumer, printer, lines, resumeFile);
       }
@@ -224,7 +224,7 @@ public final class StreamCommand implements Callable<Integer> {
       LinePrinter printer,
       LineOutput lines,
       @Nullable ResumeFile resumeFile)
-      throws IOException, InterruptedException {
+      throws InterruptedException {
     CountDownLatch stopped = new CountDownLatch(1);
     CompletableFuture<Boolean> saved = new CompletableFuture<>();
     consumer.getCompletion().whenComplete((_, _) -> stopped.countDown());
@@ -243,7 +243,7 @@ public final class StreamCommand implements Callable<Integer> {
       do {
         hasStopped = stopped.await(SAVE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
         if (resumeFile != null) {
-          saveTokens(printer, resumeFile);
+          printer.flushOutput().join();
         }
       } while (!hasStopped);
       if (command != null) {
@@ -253,11 +253,5 @@ public final class StreamCommand implements Callable<Integer> {
       saved.complete(true);
     }
     consumer.awaitCompletion();
-  }
-
-  private static void saveTokens(LinePrinter printer, ResumeFile resumeFile) throws IOException {
-    Map<Integer, String> tokens = Map.copyOf(printer.getPrintedTokens());
-    printer.flushOutput().join();
-    resumeFile.saveTokens(tokens);
   }
 }

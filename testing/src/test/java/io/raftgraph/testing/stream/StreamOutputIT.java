@@ -10,6 +10,7 @@ import io.raftgraph.cli.Main;
 import io.raftgraph.cli.common.DurableOutput;
 import io.raftgraph.client.Elements;
 import io.raftgraph.client.Mutations;
+import io.raftgraph.protocol.ResumeToken;
 import io.raftgraph.testing.process.TestCluster;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -59,6 +60,19 @@ class StreamOutputIT {
     List<String> keys = writeVertices(cluster, label, 0, 40);
 
     assertThat(readKeys(options)).containsExactlyInAnyOrderElementsOf(keys);
+  }
+
+  @Test
+  void firstRunFromEarliestSavesAShardsStartBeforeItsFirstLine() throws IOException {
+    writeVertices(cluster, "start", 0, 40);
+    List<String> options = createOptions("file", "start", "--from=earliest");
+    Path copy = directory.resolve("copy.json");
+    String command = "--exec=cp %s %s; exit 3".formatted(directory.resolve("tokens.json"), copy);
+
+    assertThat(runUntilEnd(options, "--shard=1", command)).contains("exited with code 3");
+
+    String token = parseLines(Files.readString(copy)).getFirst().at("/tokens/1").asText();
+    assertThat(ResumeToken.decode(token).sequence()).isZero();
   }
 
   @ParameterizedTest
