@@ -33,14 +33,12 @@ final class CallbackQueue {
     return queuedBytes.get() > maxQueuedBytes;
   }
 
-  /** Counts {@code byteCount} until {@code callback} starts. Throws if the executor does. */
+  /**
+   * Counts {@code byteCount} until {@code callback} starts. Runs it on the calling thread if the
+   * executor rejects it, because it may hold the only report of a saved write.
+   */
   void addCallback(Runnable callback, long byteCount) {
-    try {
-      executor.execute(countUntilStart(callback, byteCount, queuedBytes));
-    } catch (RuntimeException rejection) {
-      queuedBytes.addAndGet(-byteCount);
-      throw rejection;
-    }
+    submitOrRun(executor, countUntilStart(callback, byteCount, queuedBytes));
   }
 
   /**

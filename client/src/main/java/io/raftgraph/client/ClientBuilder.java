@@ -54,9 +54,16 @@ public final class ClientBuilder {
     return this;
   }
 
-  /** Sets the bearer token that is sent with every call. */
+  /**
+   * Sets the bearer token that is sent with every call. Surrounding white space is ignored.
+   *
+   * @throws IllegalArgumentException unless the rest is printable ASCII; gRPC would log it
+   */
   public ClientBuilder setToken(String token) {
-    this.token = token;
+    if (!token.strip().matches("[!-~]*")) {
+      throw new IllegalArgumentException("token must be printable ASCII without white space");
+    }
+    this.token = token.strip();
     return this;
   }
 
@@ -101,7 +108,10 @@ public final class ClientBuilder {
     return this;
   }
 
-  /** Sets the executor that parses responses and completes futures. Default: the common pool. */
+  /**
+   * Sets the executor that parses responses and completes futures. A task that it rejects runs on
+   * the client's I/O thread. Default: the common pool.
+   */
   public ClientBuilder setCallbackExecutor(Executor callbackExecutor) {
     this.callbackExecutor = callbackExecutor;
     return this;

@@ -88,13 +88,8 @@ final class FutureHandler<R> implements ResponseHandler {
   }
 
   private void enqueueCompletion(Runnable completion, long responseBytes) {
-    try {
-      callbacks.addCallback(
-          completion,
-          PendingCall.OVERHEAD_BYTES + responseBytes + call.request().getSerializedSize());
-    } catch (RuntimeException rejection) {
-      future.completeExceptionally(rejection);
-    }
+    callbacks.addCallback(
+        completion, PendingCall.OVERHEAD_BYTES + responseBytes + call.request().getSerializedSize());
   }
 
   private void parseResponse(byte[] response) {

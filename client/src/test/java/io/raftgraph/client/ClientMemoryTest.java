@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -71,6 +72,19 @@ class ClientMemoryTest {
         .hasMessageContaining("maxInFlightBytes");
     callbacks.forEach(Runnable::run);
     assertThat(client.get(GET).getVersion()).isPositive();
+  }
+
+  @Test
+  void resultThatTheExecutorRejectsStillCompletesItsFuture() {
+    client =
+        nodes.connectClient(
+            builder ->
+                builder.setCallbackExecutor(
+                    callback -> {
+                      throw new RejectedExecutionException();
+                    }));
+
+    assertThat(client.getAsync(GET).join().getVersion()).isPositive();
   }
 
   /** The loops exceed {@code maxInFlightBytes}, so that the client refuses most requests. */

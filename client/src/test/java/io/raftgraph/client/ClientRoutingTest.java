@@ -267,6 +267,18 @@ class ClientRoutingTest {
     assertThatThrownBy(() -> client.get(VERTEX)).hasMessageStartingWith("UNAUTHENTICATED");
   }
 
+  /** gRPC would drop such a header, and log its bytes. */
+  @Test
+  void tokenIsStrippedOrRefusedWithoutBeingShown() {
+    nodes.forEachNode(node -> node.requiredAuthorization = "Bearer secret");
+
+    assertThat(nodes.connectClient(builder -> builder.setToken("secret\r\n")).get(VERTEX))
+        .isNotNull();
+    assertThatThrownBy(() -> nodes.connectClient(builder -> builder.setToken("secret\nsecret")))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageNotContaining("secret");
+  }
+
   @Test
   void refusesABlockingCallOnTheIoThread() {
     assertThatThrownBy(() -> client.getExecutor().submit(() -> client.get(VERTEX)).get())

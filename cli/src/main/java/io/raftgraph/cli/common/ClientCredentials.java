@@ -15,7 +15,11 @@ public record ClientCredentials(@Nullable Path caCertificate, @Nullable String t
   public ClientBuilder createClientBuilder(List<String> addresses) {
     ClientBuilder builder = RaftGraphClient.newBuilder(addresses);
     if (token != null) {
-      builder.setToken(token);
+      try {
+        builder.setToken(token);
+      } catch (IllegalArgumentException e) {
+        throw new CommandException(e.getMessage());
+      }
     }
     if (caCertificate != null && Files.notExists(caCertificate)) {
       throw new CommandException("cannot read the CA certificate: no such file: " + caCertificate);
