@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import sys
+import time
 from collections.abc import Callable
 from datetime import datetime
 from typing import Any
@@ -21,6 +22,8 @@ from raftgraph._subscription import (
     Subscription,
 )
 from raftgraph._tasks import TaskSet
+
+_MAX_START_DELAY_S = 60
 
 
 class ConsumerSession:
@@ -141,9 +144,11 @@ class ConsumerSession:
 
     async def _wait_for_positions(self, positioned: list[asyncio.Event]) -> None:
         waits = [_wait_for_events(positioned), _wait_for_events([self._queue.ended])]
+        # The nodes delay a start at a future time.
+        delay_s = self._start_fields.get("from_time_ms", 0) / 1000 - time.time()
         finished, _ = await asyncio.wait(
             [self._context.tasks.start_task(wait) for wait in waits],
-            timeout=self._dispatcher.timeout_s,
+            timeout=self._dispatcher.timeout_s + min(max(delay_s, 0), _MAX_START_DELAY_S),
             return_when=asyncio.FIRST_COMPLETED,
         )
         self._queue.raise_failure()

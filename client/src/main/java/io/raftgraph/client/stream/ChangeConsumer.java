@@ -123,6 +123,8 @@ public final class ChangeConsumer implements AutoCloseable {
    * Starts the consumer and waits for {@code event}. Throws the error that stops it before that.
    */
   private void startAndAwait(CompletableFuture<@Nullable Void> event) {
+    StartPosition start = context.options().start();
+    long timeoutSeconds = START_TIMEOUT_SECONDS + (start == null ? 0 : start.getDelayMs() / 1000);
     Runnable checkTimeout =
         () -> {
           if (!event.isDone()) {
@@ -130,7 +132,7 @@ public final class ChangeConsumer implements AutoCloseable {
                 new RaftGraphException(
                     ErrorCode.UNAVAILABLE,
                     "the consumer got no start position within "
-                        + START_TIMEOUT_SECONDS
+                        + timeoutSeconds
                         + " s; every shard needs a reachable leader"));
           }
         };
@@ -139,10 +141,10 @@ public final class ChangeConsumer implements AutoCloseable {
         .awaitResult(
             () -> {
               context.getIoExecutor().execute(this::startShards);
-              context.schedule(TimeUnit.SECONDS.toMillis(START_TIMEOUT_SECONDS), checkTimeout);
+              context.schedule(TimeUnit.SECONDS.toMillis(timeoutSeconds), checkTimeout);
               // The second timeout ends the wait if the I/O thread has terminated.
               return CompletableFuture.anyOf(event, completion)
-                  .orTimeout(2 * START_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+                  .orTimeout(2 * timeoutSeconds, TimeUnit.SECONDS);
             });
   }
 

@@ -8,6 +8,8 @@ import java.time.Instant;
 
 /** Where a consumer starts on a shard for which it has no token. */
 public final class StartPosition {
+  private static final long MAX_DELAY_MS = 60_000;
+
   private final SubscribeRequest request;
 
   private StartPosition(SubscribeRequest.Builder request) {
@@ -51,6 +53,12 @@ public final class StartPosition {
   /** Returns whether a later start could skip retained changes. A time is often a relative one. */
   boolean dependsOnStartTime() {
     return isLatest() || request.hasFromTimeMs();
+  }
+
+  /** Returns for how long a node may delay this start, because its time is in the future. */
+  long getDelayMs() {
+    return Math.min(
+        Math.max(0, request.getFromTimeMs() - System.currentTimeMillis()), MAX_DELAY_MS);
   }
 
   void applyTo(SubscribeRequest.Builder target) {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.raftgraph.client.Mutations;
 import io.raftgraph.protocol.v1.Change;
 import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.v1.JoinGroupRequest;
+import io.raftgraph.protocol.v1.JoinGroupResponse;
 import io.raftgraph.protocol.v1.SubscribeRequest;
 import io.raftgraph.protocol.v1.WriteResponse;
 import io.raftgraph.testing.ExpectedFailure;
@@ -84,7 +86,6 @@ final class StartByTimeTest {
   }
 
   @Test
-  @ExpectedFailure("a node whose clock stays slow notices the jump of the others after a second")
   void nodeWhoseClockDidNotJumpHidesNoChange() {
     cluster.runFor(Duration.ofSeconds(10));
     setClockErrors(Duration.ofSeconds(-40));
@@ -93,6 +94,46 @@ final class StartByTimeTest {
     cluster.setClockError(1, Duration.ofSeconds(-40));
 
     assertThat(readLabels(putVertex("held-back"))).containsExactly("held-back");
+  }
+
+  @Test
+  @ExpectedFailure("the node takes its own fast clock for a jump of the majority")
+  void oneFastClockDeliversNoEarlierChange() {
+    cluster.setClockError(1, Duration.ofSeconds(10));
+    cluster.setClockError(2, Duration.ZERO);
+    cluster.runFor(Duration.ofSeconds(70));
+    putVertex("before");
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(readLabels(putVertex("after"))).containsExactly("after");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void futureTimeDeliversNoEarlierChange(boolean usesGroup) {
+    cluster.runFor(Duration.ofSeconds(10));
+    long timeMs = cluster.getTrueTimeMs() + 50_000;
+    SubscribeRequest.Builder request = SubscribeRequest.newBuilder();
+    if (usesGroup) {
+      JoinGroupRequest join =
+          JoinGroupRequest.newBuilder().setGroup("g").setMemberId("m").setFromTimeMs(timeMs).build();
+      JoinGroupResponse response = cluster.call(1, join, JoinGroupResponse.parser());
+      request.setGroup("g").setEpoch(response.getAssignments(0).getEpoch());
+    } else {
+      request.setFromTimeMs(timeMs);
+    }
+    var subscriber = cluster.subscribe(1, request);
+
+    for (int second = 0; second < 5; second++) {
+      putVertex("before" + second);
+      cluster.runFor(Duration.ofSeconds(10));
+    }
+    putVertex("after");
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(subscriber.changes)
+        .map(change -> change.getVertex().getLabel())
+        .containsExactly("after");
   }
 
   @Test

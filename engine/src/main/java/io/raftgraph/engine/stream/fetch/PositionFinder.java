@@ -1,5 +1,6 @@
 package io.raftgraph.engine.stream.fetch;
 
+import io.raftgraph.engine.stream.StartTimeWait;
 import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.engine.clock.HeldBackTimes;
 import io.raftgraph.engine.clock.LoggedTimeSearch;
@@ -27,8 +28,6 @@ import java.util.concurrent.TimeUnit;
 
 /** Finds a replica's latest position, its earliest one, and the position at a time. */
 public final class PositionFinder {
-  private static final long MAX_FUTURE_TIME_MS = TimeUnit.MINUTES.toMillis(1);
-
   private final ClusterClock clock;
   private final FetchService fetches;
 
@@ -88,7 +87,7 @@ public final class PositionFinder {
   private void handleFindTime(Replica replica, Caller caller, long timeMs) {
     Timestamps.checkNotInSeconds("from_time_ms", timeMs);
     // The lag of an unconfirmed clock has no bound.
-    long maxTimeMs = clock.getMaxLagMs() + clock.getTimeMs() + MAX_FUTURE_TIME_MS;
+    long maxTimeMs = clock.getMaxLagMs() + clock.getTimeMs() + StartTimeWait.MAX_FUTURE_TIME_MS;
     if (timeMs > Math.min(maxTimeMs, Limits.MAX_TIMESTAMP_MS)) {
       throw new RaftGraphException(
           ErrorCode.INVALID_ARGUMENT,
@@ -110,7 +109,8 @@ public final class PositionFinder {
     SegmentLog segments = replica.getLog();
     ErrorDetail unavailable =
         StreamErrors.createUnavailableError(replica.getShard(), "holds the log at from_time_ms");
-    if (lacksRetainedEntries(replica)) {
+    // The end of the log would precede changes that are earlier than a future time.
+    if (timeMs > nowMs || lacksRetainedEntries(replica)) {
       caller.redirect(unavailable);
       return;
     }

@@ -94,7 +94,7 @@ final class GroupDescription {
       return;
     }
     ResumeToken token = ResumeToken.decode(row.getToken());
-    new StartResolver(loop, row.getShard(), onFailure)
+    new StartResolver(loop, clock, row.getShard(), onFailure)
         .findLatest(
             latest -> {
               row.setLagChanges(Math.max(0, latest.sequence() - token.sequence()));

@@ -1,5 +1,6 @@
 package io.raftgraph.engine.stream.group;
 
+import io.raftgraph.engine.stream.StartTimeWait;
 import com.google.protobuf.ByteString;
 import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.engine.retention.RetentionPolicies;
@@ -279,6 +280,7 @@ public final class GroupEndpoints {
     long epoch = fenced.state().getGeneration();
     Runnable writeStarts =
         () -> updateShards(group, epoch, PositionCommand.Kind.RESET, starts, onWritten, onFailure);
+    shards.forEach(shard -> starts.put(shard, start));
     if (StartResolver.dependsOnCallTime(start)) {
       resolveTokens(
           shards,
@@ -289,21 +291,26 @@ public final class GroupEndpoints {
           },
           context);
     } else {
-      shards.forEach(shard -> starts.put(shard, start));
       writeStarts.run();
     }
   }
 
+  /** Resolves no token for a future time, which each shard's owner then waits for. */
   private void resolveTokens(
       List<Integer> shards,
       SubscribeRequest start,
       Consumer<SortedMap<Integer, ResumeToken>> onResolved,
       RequestContext context) {
     SortedMap<Integer, ResumeToken> tokensByShard = new TreeMap<>();
+    long timeMs = start.getFromTimeMs();
+    if (timeMs > clock.getTimeMs() && new StartTimeWait(loop, clock).isPending(timeMs)) {
+      onResolved.accept(tokensByShard);
+      return;
+    }
     CompletionCounter counter =
         new CompletionCounter(shards.size(), () -> onResolved.accept(tokensByShard), context::fail);
     for (int shard : shards) {
-      new StartResolver(loop, shard, counter::fail)
+      new StartResolver(loop, clock, shard, counter::fail)
           .resolveStart(
               start,
               token -> {

@@ -1,5 +1,7 @@
 package io.raftgraph.engine.stream.group;
 
+import io.raftgraph.engine.stream.StartTimeWait;
+import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.stream.SnapshotCursor;
@@ -28,12 +30,12 @@ import java.util.function.LongConsumer;
  * @param onLogPinned receives the id of the pin of a start at EARLIEST; see {@code LogPins}
  */
 public record StartResolver(
-    EngineLoop loop, int shard, Consumer<ErrorDetail> onFailure, LongConsumer onLogPinned) {
+    EngineLoop loop, int shard, StartTimeWait timeWait, Consumer<ErrorDetail> onFailure, LongConsumer onLogPinned) {
   /** Well below the age of 1 s up to which a member without a session relies on its claim. */
   private static final long REPEATED_CLAIM_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
-  StartResolver(EngineLoop loop, int shard, Consumer<ErrorDetail> onFailure) {
-    this(loop, shard, onFailure, _ -> {});
+  StartResolver(EngineLoop loop, ClusterClock clock, int shard, Consumer<ErrorDetail> onFailure) {
+    this(loop, shard, new StartTimeWait(loop, clock), onFailure, _ -> {});
   }
 
   /** With a group, also fences earlier owners. */
@@ -55,8 +57,10 @@ public record StartResolver(
     if (!start.getToken().isEmpty()) {
       resolveToken(start, onResolved);
     } else if (start.hasFromTimeMs()) {
-      findOnAnyReplica(
-          MessageType.FIND_TIME, output -> output.writeLong(start.getFromTimeMs()), onResolved);
+      long timeMs = start.getFromTimeMs();
+      timeWait.awaitTime(
+          timeMs,
+          () -> findOnAnyReplica(MessageType.FIND_TIME, output -> output.writeLong(timeMs), onResolved));
     } else {
       switch (start.getFrom()) {
         case EARLIEST -> pinEarliest(onResolved);

@@ -45,6 +45,7 @@ public final class StreamService {
   private static final int MAX_BATCH_BYTES = 1 << 20;
 
   private final EngineLoop loop;
+  private final ClusterClock clock;
   private final SharedStreamState sharedState;
   private final LingerPolicy lingerPolicy;
   private final BackgroundQueue catchUpQueue;
@@ -63,8 +64,9 @@ public final class StreamService {
   private final Slice batchView = new Slice();
 
   private StreamService(
-      EngineLoop loop, SharedStreamState sharedState, BackgroundScheduler scheduler) {
+      EngineLoop loop, ClusterClock clock, SharedStreamState sharedState, BackgroundScheduler scheduler) {
     this.loop = loop;
+    this.clock = clock;
     this.sharedState = sharedState;
     this.lingerPolicy = new LingerPolicy(loop);
     long maxCatchUpRate = loop.getSettings().get(StreamSettings.CATCH_UP_RATE);
@@ -94,19 +96,18 @@ public final class StreamService {
     SharedStreamState sharedState = SharedStreamState.create(node.getControlLoop());
     List<StreamService> services = new ArrayList<>();
     for (EngineLoop loop : node.getLoops()) {
-      StreamService service = new StreamService(loop, sharedState, scheduler);
+      StreamService service = new StreamService(loop, clock, sharedState, scheduler);
       services.add(service);
       sharedState
           .redirectListeners()
           .add(redirects -> loop.execute(() -> service.sendPreferredNodes(redirects)));
-      service.registerHandlers(replicas.get(loop), clock, scheduler, getRetention.apply(loop));
+      service.registerHandlers(replicas.get(loop), scheduler, getRetention.apply(loop));
     }
     return List.copyOf(services);
   }
 
   private void registerHandlers(
       Replicas replicas,
-      ClusterClock clock,
       BackgroundScheduler scheduler,
       RetentionService retention) {
     RetentionPolicies policies = retention.getPolicies();
@@ -127,6 +128,10 @@ public final class StreamService {
       GroupMonitor.install(loop, replicas, clock, policies);
     }
     GroupEndpoints.install(loop, clock, policies);
+  }
+
+  ClusterClock getClock() {
+    return clock;
   }
 
   /** Returns the encoded {@code ERROR} batch of {@code error}. */

@@ -1,5 +1,6 @@
 package io.raftgraph.engine.stream.subscription;
 
+import io.raftgraph.engine.stream.StartTimeWait;
 import static java.util.Objects.requireNonNull;
 
 import io.raftgraph.engine.runtime.EngineLoop;
@@ -121,6 +122,7 @@ public final class Subscription {
         new StartResolver(
             loop,
             request.getShard(),
+            new StartTimeWait(loop, service.getClock()),
             this::close,
             pinId -> logPinId = request.getGroup().isEmpty() ? pinId : 0);
   }
@@ -138,6 +140,7 @@ public final class Subscription {
     if (!isClosed) {
       isClosed = true;
       service.onSubscriptionClosed(this);
+      resolver.timeWait().cancel();
       service.getCatchUpQueue().cancelTask(queuedTask);
       service.getLargeFetchQueue().removeSubscription(this);
       if (fetchCall != null) {
