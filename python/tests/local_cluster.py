@@ -1,5 +1,6 @@
 """Real node processes on loopback, and helpers of the tests."""
 
+import hashlib
 import json
 import os
 import shlex
@@ -67,6 +68,31 @@ def run_cluster(directory, *options, base_port=None, shard_count=SHARD_COUNT):
     finally:
         if (directory / "cluster.json").exists():
             run_command("cluster", "stop", f"--dir={directory}")
+
+
+@contextmanager
+def run_secured_cluster(directory):
+    """Yields one node and its root token. The certificates are in `directory`/secrets."""
+    secrets = directory / "secrets"
+    run_command("admin", "certificates", f"--dir={secrets}", "--host=127.0.0.1")
+    root_token = (secrets / "root.token").read_text().strip()
+    with run_cluster(
+        directory / "cluster",
+        "--nodes=1",
+        f"--ca-certificate={secrets}/ca.pem",
+        f"--token-file={secrets}/root.token",
+        f"--set=security.ca_certificate={secrets}/ca.pem",
+        f"--set=security.certificate={secrets}/127.0.0.1.pem",
+        f"--set=security.private_key={secrets}/127.0.0.1.key",
+        f"--set=security.root_token_hash={hashlib.sha256(root_token.encode()).hexdigest()}",
+    ) as cluster:
+        yield cluster, root_token
+
+
+def run_shell(script, directory, *options):
+    """Runs `script`, whose calls of raftgraph get `options`."""
+    function = f'raftgraph() {{ {shlex.join(map(str, _COMMAND))} "$@" {shlex.join(options)}; }}'
+    subprocess.run(["bash", "-c", f"{function}\n{script}"], cwd=directory, check=False)
 
 
 def run_command(*arguments):

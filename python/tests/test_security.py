@@ -1,26 +1,12 @@
-import hashlib
-
 import pytest
-from local_cluster import TIMEOUT_MS, list_keys, run_cluster, run_command, write_vertices
+from local_cluster import TIMEOUT_MS, list_keys, run_secured_cluster, write_vertices
 
 from raftgraph import Client, RaftGraphError
 
 
 def test_tls_and_tokens_apply_to_requests_and_consumers(tmp_path):
-    secrets = tmp_path / "secrets"
-    run_command("admin", "certificates", f"--dir={secrets}", "--host=127.0.0.1")
-    root_token = (secrets / "root.token").read_text().strip()
-    options = {"trusted_certificates": secrets / "ca.pem", "timeout_ms": TIMEOUT_MS}
-    with run_cluster(
-        tmp_path / "cluster",
-        "--nodes=1",
-        f"--ca-certificate={secrets}/ca.pem",
-        f"--token-file={secrets}/root.token",
-        f"--set=security.ca_certificate={secrets}/ca.pem",
-        f"--set=security.certificate={secrets}/127.0.0.1.pem",
-        f"--set=security.private_key={secrets}/127.0.0.1.key",
-        f"--set=security.root_token_hash={hashlib.sha256(root_token.encode()).hexdigest()}",
-    ) as cluster:
+    options = {"trusted_certificates": tmp_path / "secrets/ca.pem", "timeout_ms": TIMEOUT_MS}
+    with run_secured_cluster(tmp_path) as (cluster, root_token):
         address = cluster.get_addresses()
         with Client(address, token=root_token, **options) as client:
             keys = write_vertices(client, "secure", range(8))

@@ -56,6 +56,9 @@ final class RecordValues {
       value.put("edge", convertEdge(change.getEdge()));
     }
     value.put("before", change.hasBefore() ? convertProperties(change.getBefore()) : null);
+    if (change.hasBeforeTimestampMs()) {
+      value.put("before_timestamp_ms", change.getBeforeTimestampMs());
+    }
     value.put("after", change.hasAfter() ? convertProperties(change.getAfter()) : null);
     value.put("cause", change.getCause().name());
     value.put("commit_time_ms", change.getCommitTimeMs());

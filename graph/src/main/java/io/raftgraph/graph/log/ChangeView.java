@@ -45,6 +45,11 @@ public final class ChangeView {
   public boolean hasBefore;
   public long timestampMs;
 
+  /** Whether this put of an out half has replaced {@link #beforeTimestampMs}. */
+  public boolean hasBeforeTimestamp;
+
+  public long beforeTimestampMs;
+
   /** The version of the change of the edge's out half. */
   public long edgeVersion;
 
@@ -87,6 +92,7 @@ public final class ChangeView {
   /** Converts the change of an out half into the change of its in half. */
   public void convertToMirror() {
     operation = isPut() ? Operation.PUT_IN_EDGE : Operation.DELETE_IN_EDGE;
+    hasBeforeTimestamp = false;
   }
 
   /** Passes the effect of this change on its shard's graph to {@code graph}. */
@@ -129,6 +135,11 @@ public final class ChangeView {
     vertexVersionOffset = 0;
     if (isField(array[offset], Change.VERSION_FIELD_NUMBER)) {
       vertexVersionOffset = skipTag(offset).readVarint() - sequence;
+      offset = fields.position();
+    }
+    hasBeforeTimestamp = isField(array[offset], Change.BEFORE_TIMESTAMP_MS_FIELD_NUMBER);
+    if (hasBeforeTimestamp) {
+      beforeTimestampMs = skipTag(offset).readVarint();
       offset = fields.position();
     }
     offset = skipVarint(array, offset + 1);
@@ -193,6 +204,9 @@ public final class ChangeView {
     }
     if (vertexVersionOffset != 0) {
       writeLongField(output, Change.VERSION_FIELD_NUMBER, getVertexVersion());
+    }
+    if (hasBeforeTimestamp) {
+      writeLongField(output, Change.BEFORE_TIMESTAMP_MS_FIELD_NUMBER, beforeTimestampMs);
     }
     writeLongField(output, Change.COMMIT_TIME_MS_FIELD_NUMBER, commitTimeMs);
     if (!origin.isEmpty()) {

@@ -12,8 +12,8 @@ package io.raftgraph.graph.log;
  *     plainLength:i32 contentLength:i32 content padding
  * content, by version = 2: zstd(record*) | 3: packed body | 4: zstd(packed body)
  * packed body = dictionary (packed change | kind + 128:u8, delimited body | packed origin)*
- * packed change = operation + 8 * hasBefore + 16 * cause + 64 * hasVersionOffset:u8,
- *     vertexVersionOffset:varint?, {@link PackedElement}
+ * packed change = operation + 8 * hasBefore + 16 * cause + 64 * hasExtraField:u8,
+ *     (vertexVersionOffset | beforeTimestampMs):varint?, {@link PackedElement}
  * packed origin = 128:u8, delimited {@link Origins origin} of the following changes; at first empty
  * </pre>
  *

@@ -17,7 +17,7 @@ final class PackedRecords {
   private static final int HAS_BEFORE = 8;
   private static final int CAUSE_SHIFT = 4;
   private static final int CAUSE_MASK = 3;
-  private static final int HAS_VERSION_OFFSET = 0x40;
+  private static final int HAS_EXTRA_FIELD = 0x40;
   private static final int HIDDEN = 0x80;
 
   /** No hidden record has the code 0. */
@@ -100,7 +100,10 @@ final class PackedRecords {
     change.sequence++;
     change.operation = OPERATIONS[flags & OPERATION_MASK];
     change.hasBefore = (flags & HAS_BEFORE) != 0;
-    change.vertexVersionOffset = (flags & HAS_VERSION_OFFSET) == 0 ? 0 : input.readVarint();
+    long extraField = (flags & HAS_EXTRA_FIELD) == 0 ? 0 : input.readVarint();
+    change.vertexVersionOffset = change.isVertex() ? extraField : 0;
+    change.hasBeforeTimestamp = (flags & HAS_EXTRA_FIELD) != 0 && !change.isVertex();
+    change.beforeTimestampMs = extraField;
     int offset = input.position();
     input.skip(
         element.readElement(offset, !change.isVertex(), change.hasBefore, change.isPut()) - offset);
@@ -165,13 +168,14 @@ final class PackedRecords {
   }
 
   private static void packChange(ChangeView change, ElementPacker packer, WireWriter output) {
+    boolean hasExtraField = change.vertexVersionOffset != 0 || change.hasBeforeTimestamp;
     output.writeByte(
         change.operation.getNumber()
             | (change.hasBefore ? HAS_BEFORE : 0)
             | (change.cause.getNumber() << CAUSE_SHIFT)
-            | (change.vertexVersionOffset == 0 ? 0 : HAS_VERSION_OFFSET));
-    if (change.vertexVersionOffset != 0) {
-      output.writeVarint(change.vertexVersionOffset);
+            | (hasExtraField ? HAS_EXTRA_FIELD : 0));
+    if (hasExtraField) {
+      output.writeVarint(change.isVertex() ? change.vertexVersionOffset : change.beforeTimestampMs);
     }
     packer.writeVertex(change.getOwner());
     if (!change.isVertex()) {

@@ -184,6 +184,9 @@ final class MutationEvaluator {
     edgeChange.target.wrap(mutation.target);
     edgeChange.key.wrap(mutation.key);
     edgeChange.timestampMs = timestampMs;
+    edgeChange.beforeTimestampMs = before == null ? timestampMs : before.timestampMs;
+    edgeChange.hasBeforeTimestamp =
+        edgeChange.beforeTimestampMs != timestampMs && state.getFeatureLevel() >= 2;
     edgeChange.edgeVersion = entry.nextSequence() + versionOffset;
     boolean isErased =
         after == null && before != null && runningDeletions.isBeingErased(mutation, before);

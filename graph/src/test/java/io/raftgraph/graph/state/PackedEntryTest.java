@@ -80,6 +80,9 @@ class PackedEntryTest {
     // An edge without a before-image must be new.
     change.key.wrap(Slice.of(change.hasBefore ? "" : createText() + sequence));
     change.timestampMs = random.nextLong() >> random.nextInt(Long.SIZE);
+    change.hasBeforeTimestamp =
+        change.operation == Change.Operation.PUT_OUT_EDGE && change.hasBefore && sequence % 2 == 0;
+    change.beforeTimestampMs = sequence % 3 - 1;
     change.edgeVersion = change.isInEdge() ? random.nextLong(1, Long.MAX_VALUE) : sequence;
     change.before.wrap(createProperties());
     change.after.wrap(createProperties());

@@ -35,6 +35,9 @@ public final class StreamLineWriter {
     }
     writeElement(change.getOperation(), change.hasVertex() ? change.getVertex() : change.getEdge());
     writeField("before", change.hasBefore() ? change.getBefore() : null);
+    if (change.hasBeforeTimestampMs()) {
+      generator.writeNumberField("before_timestamp_ms", change.getBeforeTimestampMs());
+    }
     writeField("after", change.hasAfter() ? change.getAfter() : null);
     generator.writeStringField("cause", change.getCause().name());
     generator.writeNumberField("commit_time_ms", change.getCommitTimeMs());

@@ -95,6 +95,10 @@ public final class GraphSamples {
 
     WireWriter mutations = new WireWriter();
     encodeMutations(createMutations(), mutations);
+    if (level >= 2) {
+      VertexId target = Elements.createVertexId("account", "t6");
+      encodeMutations(List.of(Mutations.putEdge(SOURCE, "paid", target, "", 204, Map.of())), mutations);
+    }
     RequestOutcome outcome =
         evaluator.evaluate(
             identity,
