@@ -68,7 +68,7 @@ final class SnapshotRecycler {
     if (!pinnedFiles.renameUnlessPinned(fileSystem, path, spare.path())) {
       return;
     }
-    fileSystem.syncDirectory(FileSystem.getParent(path));
+    runOrUnlink(spare.path(), () -> fileSystem.syncDirectory(FileSystem.getParent(path)));
     snapshot.setReleaseListener(() -> addSpareFile(spare));
   }
 
@@ -76,9 +76,22 @@ final class SnapshotRecycler {
   void reuseFile(String path, long expectedBytes) {
     SpareFile spare = takeSpareFile(file -> file.sizeBytes() <= 2 * expectedBytes);
     if (spare != null) {
-      fileSystem.rename(spare.path(), path);
-      fileSystem.syncDirectory(DIRECTORY);
+      runOrUnlink(spare.path(), () -> fileSystem.rename(spare.path(), path));
+      runOrUnlink(path, () -> fileSystem.syncDirectory(DIRECTORY));
       platform.getMeterRegistry().counter("raftgraph.checkpoints.recycled.files").increment();
+    }
+  }
+
+  /**
+   * After a failure of {@code step}, nothing refers to {@code path}, which may hold erased values.
+   * It is not truncated, because it may be mapped, and a power loss may restore its former name.
+   */
+  private void runOrUnlink(String path, Runnable step) {
+    try {
+      step.run();
+    } catch (UncheckedIOException e) {
+      fileSystem.delete(path);
+      throw e;
     }
   }
 

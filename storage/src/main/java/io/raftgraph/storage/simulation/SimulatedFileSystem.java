@@ -64,6 +64,7 @@ public final class SimulatedFileSystem implements FileSystem {
   private long mutationsUntilCrash = Long.MAX_VALUE;
   private final Map<String, Integer> crashCountsByRenameDirectory = new HashMap<>();
   private boolean nextSyncFails;
+  private Predicate<String> failingSyncDirectories = _ -> false;
   private Predicate<String> failingSyncPaths = _ -> false;
   private int processId;
 
@@ -132,6 +133,9 @@ public final class SimulatedFileSystem implements FileSystem {
   @Override
   public synchronized void syncDirectory(String directory) {
     beginMutation();
+    if (failingSyncDirectories.test(directory)) {
+      throw new UncheckedIOException(new IOException("injected sync failure of " + directory));
+    }
     persistEntries(directory);
   }
 
@@ -199,6 +203,11 @@ public final class SimulatedFileSystem implements FileSystem {
   /** Makes the next file sync fail and lose its writes, which stay readable until a power loss. */
   public synchronized void failNextSync() {
     nextSyncFails = true;
+  }
+
+  /** Makes the sync of each matching directory fail. */
+  public synchronized void setFailingSyncDirectories(Predicate<String> failingSyncDirectories) {
+    this.failingSyncDirectories = failingSyncDirectories;
   }
 
   /** Like {@link #failNextSync}, for every sync of a file that was opened under a matching path. */

@@ -11,6 +11,8 @@ import io.raftgraph.protocol.v1.GetResponse;
 import io.raftgraph.protocol.v1.WriteResponse;
 import io.raftgraph.raft.RaftNode;
 import java.util.ArrayList;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -133,6 +135,21 @@ class ScriptedFailureTest {
       assertThat(follower.disk.list("shards/0")).anyMatch(name -> name.endsWith(".snapshot"));
     }
     assertThat(coverage.getCounts()).doesNotContainKey("raftgraph.replicas.quarantined");
+  }
+
+  @Test
+  void snapshotIsDeletedAfterAFailedSyncOfItsRetirement() {
+    List<String> earlierNames = follower.disk.list("recycled");
+    List<String> retiredNames = new ArrayList<>();
+    follower.disk.setFailingSyncDirectories(
+        directory ->
+            directory.equals("shards/0")
+                && retiredNames.isEmpty()
+                && retiredNames.addAll(
+ follower.disk.list("recycled").stream().filter(name -> !earlierNames.contains(name)).toList()));
+    runUntil(() -> !retiredNames.isEmpty());
+
+    runUntil(() -> Collections.disjoint(follower.disk.list("recycled"), retiredNames));
   }
 
   @Test
