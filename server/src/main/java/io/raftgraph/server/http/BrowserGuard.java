@@ -15,15 +15,22 @@ final class BrowserGuard {
   private final boolean isLoopback;
   private final String advertisedHost;
   private final String originPrefix;
+  private final boolean usesTls;
 
   BrowserGuard(HostPort listenAddress, HostPort advertisedAddress, boolean usesTls) {
+    this.usesTls = usesTls;
     this.isLoopback = listenAddress.isLoopback();
     this.advertisedHost = advertisedAddress.host();
     this.originPrefix = usesTls ? "https://" : "http://";
   }
 
-  /** Throws {@code PERMISSION_DENIED} if {@code headers} show a request of another origin. */
-  void checkHeaders(HttpHeaders headers) {
+  /**
+   * Throws {@code PERMISSION_DENIED} if {@code headers} may be those of another origin's request.
+   *
+   * @param isUnauthenticatedRead whether this is a GET that returns data without a token. Without
+   *     TLS, a page's GET has no header that marks it
+   */
+  void checkHeaders(HttpHeaders headers, boolean isUnauthenticatedRead) {
     String host = headers.get(HttpHeaderNames.HOST);
     String origin = headers.get(HttpHeaderNames.ORIGIN);
     // The value "none" marks an address that the user typed.
@@ -35,8 +42,9 @@ final class BrowserGuard {
           "requests from other web pages are refused: the Origin or Sec-Fetch-Site header names another origin");
     }
     // After DNS rebinding, another page is of the same origin.
-    boolean isFromPage = origin != null || !site.equals("none");
-    if ((isLoopback || isFromPage)
+    boolean mayBeFromPage =
+        origin != null || !site.equals("none") || (isUnauthenticatedRead && !usesTls);
+    if ((isLoopback || mayBeFromPage)
         && host != null
         && !isLocalHost(PORT_SUFFIX.matcher(host).replaceFirst(""))) {
       throw new RaftGraphException(

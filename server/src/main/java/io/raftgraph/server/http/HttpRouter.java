@@ -74,7 +74,9 @@ final class HttpRouter {
     if (isGet && consoleFiles.hasFile(path)) {
       return _ -> CompletableFuture.completedFuture(consoleFiles.createResponse(path));
     }
-    browserGuard.checkHeaders(request.headers());
+    // Probes and scrapers use any name, and neither health nor metrics have a key or a value.
+    browserGuard.checkHeaders(
+        request.headers(), isGet && path.startsWith("/v1/") && !api.authenticator().isEnabled());
     api.checkTarget(key -> request.headers().get(key.name()));
     ApiMethod method = methodsByPath.get(path);
     if (method != null) {

@@ -34,6 +34,19 @@ class BrowserGuardTest {
       headers.set("Origin", origin);
     }
 
-    assertThat(catchThrowable(() -> guard.checkHeaders(headers)) == null).isEqualTo(isAccepted);
+    assertThat(catchThrowable(() -> guard.checkHeaders(headers, false)) == null)
+        .isEqualTo(isAccepted);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, db1, true", "false, rebound.example, false", "true, balancer, true"})
+  void unauthenticatedReadWithoutTlsNeedsAKnownHost(
+      boolean usesTls, String host, boolean isAccepted) {
+    BrowserGuard guard =
+        new BrowserGuard(new HostPort("0.0.0.0", 7401), new HostPort("db1", 7401), usesTls);
+    HttpHeaders headers = new DefaultHttpHeaders().set("Host", host + ":7401");
+
+    assertThat(catchThrowable(() -> guard.checkHeaders(headers, true)) == null)
+        .isEqualTo(isAccepted);
   }
 }
