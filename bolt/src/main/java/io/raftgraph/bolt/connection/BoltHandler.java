@@ -90,7 +90,8 @@ public final class BoltHandler extends ChannelInboundHandlerAdapter implements C
 
   @Override
   public void exceptionCaught(ChannelHandlerContext handlerContext, Throwable cause) {
-    LOG.debug("closing the Bolt connection from {}", channel.remoteAddress(), cause);
+    // The message may quote the input.
+    LOG.debug("closing the Bolt connection from {} after {}", channel.remoteAddress(), cause.getClass().getName());
     channel.close();
   }
 

@@ -1,5 +1,8 @@
 package io.raftgraph.server.peer;
 
+import com.google.common.base.Throwables;
+import io.netty.handler.ssl.NotSslRecordException;
+import org.jspecify.annotations.Nullable;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -116,9 +119,16 @@ final class FrameCodec extends ByteToMessageDecoder {
       LOG.warn(
           "closing the peer connection with {}: {}",
           context.channel().remoteAddress(),
-          cause.getMessage());
+          describeFailure(cause));
     }
     context.close();
+  }
+
+  /** The message of {@link NotSslRecordException} quotes the input, which may hold a token. */
+  private static @Nullable String describeFailure(Throwable cause) {
+    return Throwables.getRootCause(cause) instanceof NotSslRecordException
+        ? "its input is not TLS"
+        : cause.getMessage();
   }
 
   private static int computeChecksum(byte[] payload, int length) {
