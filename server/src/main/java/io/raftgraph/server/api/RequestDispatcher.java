@@ -13,6 +13,7 @@ import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.RequestContext;
 import io.raftgraph.engine.runtime.RequestStage;
 import io.raftgraph.engine.runtime.Settings;
+import io.raftgraph.engine.write.WriteValidation;
 import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.Limits;
 import io.raftgraph.protocol.RaftGraphException;
@@ -207,6 +208,10 @@ public final class RequestDispatcher {
   private void startAuditedAction(ApiCall call, byte[] request) {
     Message decoded;
     try {
+      if (call.method.requestPrototype() instanceof WriteRequest) {
+        // The records of refused requests would displace those of erasures.
+        WriteValidation.checkRequest(request);
+      }
       decoded = (Message) decodeRequest(call.method, request, 0, request.length);
     } catch (RaftGraphException e) {
       call.fail(e.getDetail());

@@ -188,13 +188,17 @@ public final class AuditLog {
     if (queue.isEmpty()) {
       writer.execute(this::writeQueue);
     }
-    queuedBytes +=
-        RECORD_OVERHEAD_BYTES
-            + (record.request() == null ? 0 : record.request().getSerializedSize());
+    queuedBytes += estimateBytes(record.request());
     CompletableFuture<Boolean> result = new CompletableFuture<>();
     queue.add(new QueuedRecord(record, result));
     var _ = result.thenAccept(isDurable -> failureCount.add(isDurable ? 0 : 1));
     return result;
+  }
+
+  /** A decoded mutation and its text are many times as large as its encoding. */
+  private static long estimateBytes(@Nullable Message request) {
+    long partCount = request instanceof WriteRequest write ? 1 + write.getMutationsCount() : 1;
+    return partCount * RECORD_OVERHEAD_BYTES + (request == null ? 0 : request.getSerializedSize());
   }
 
   private synchronized List<QueuedRecord> takeQueue() {
