@@ -1,5 +1,6 @@
 package io.raftgraph.cli;
 
+import static io.raftgraph.server.json.ControlCharacters.escapeControls;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.raftgraph.bulk.BulkException;
@@ -233,10 +234,10 @@ public final class Main {
     PrintWriter errorOutput = command.getErr();
     switch (failure) {
       case RaftGraphException error -> {
-        errorOutput.println("error: " + error.getMessage());
+        errorOutput.println("error: " + escapeControls(String.valueOf(error.getMessage())));
         var format = command.getCommandSpec().findOption("--format");
         if (format != null && format.getValue() == OutputOptions.Format.JSON) {
-          command.getOut().println(ProtoJson.toErrorText(error.getDetail()));
+          command.getOut().println(escapeControls(ProtoJson.toErrorText(error.getDetail())));
         }
       }
       case CommandException _, BulkException _, ConfigurationException _ ->

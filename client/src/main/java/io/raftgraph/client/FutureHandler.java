@@ -89,7 +89,8 @@ final class FutureHandler<R> implements ResponseHandler {
 
   private void enqueueCompletion(Runnable completion, long responseBytes) {
     callbacks.addCallback(
-        completion, PendingCall.OVERHEAD_BYTES + responseBytes + call.request().getSerializedSize());
+        completion,
+        PendingCall.OVERHEAD_BYTES + responseBytes + call.request().getSerializedSize());
   }
 
   private void parseResponse(byte[] response) {

@@ -105,7 +105,9 @@ final class EventQueue implements ChangeHandler {
   }
 
   private void addMarker(String type, int shard, String token) throws InterruptedException {
-    addWithinLimit(new StreamEvent.Value(shard, token, RecordValues.createSnapshotMarker(type, shard, shardCount), 0));
+    addWithinLimit(
+        new StreamEvent.Value(
+            shard, token, RecordValues.createSnapshotMarker(type, shard, shardCount), 0));
   }
 
   private synchronized void addWithinLimit(StreamEvent event) throws InterruptedException {

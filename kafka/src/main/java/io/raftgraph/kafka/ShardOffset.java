@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param filter {@link SourceConfig#describeFilter} of the stream that delivered {@code token}
  * @param recordCount rises with each record of the shard, which orders its offsets
  */
-record ShardOffset(String token, @Nullable String filter, long recordCount, RecordPosition position) {
+record ShardOffset(
+    String token, @Nullable String filter, long recordCount, RecordPosition position) {
   private static final String SHARD = "shard";
   private static final String TOKEN = "token";
   private static final String FILTER = "filter";

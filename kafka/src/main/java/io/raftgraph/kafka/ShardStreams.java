@@ -64,7 +64,9 @@ final class ShardStreams implements AutoCloseable {
     startConsumer(ChangeConsumer.newBuilder(client).setStart(config.getStart()), config, newShards);
     startConsumer(ChangeConsumer.newBuilder(client).setTokens(tokens), config, tokens.keySet());
     startConsumer(
-        ChangeConsumer.newBuilder(client).setStart(StartPosition.snapshot()), config, snapshotShards);
+        ChangeConsumer.newBuilder(client).setStart(StartPosition.snapshot()),
+        config,
+        snapshotShards);
   }
 
   /**

@@ -11,7 +11,8 @@ import org.junit.jupiter.api.Test;
 
 class RecordSequencerTest {
   private final RecordSequencer sequencer =
-      new RecordSequencer("changes", ValueFormat.MAP, "all", Map.of(0, createOffset(7), 1, createOffset(0)));
+      new RecordSequencer(
+          "changes", ValueFormat.MAP, "all", Map.of(0, createOffset(7), 1, createOffset(0)));
 
   @Test
   void idleShardGetsOneHeartbeatPerInterval() {

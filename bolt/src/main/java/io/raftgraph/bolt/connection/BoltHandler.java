@@ -91,7 +91,10 @@ public final class BoltHandler extends ChannelInboundHandlerAdapter implements C
   @Override
   public void exceptionCaught(ChannelHandlerContext handlerContext, Throwable cause) {
     // The message may quote the input.
-    LOG.debug("closing the Bolt connection from {} after {}", channel.remoteAddress(), cause.getClass().getName());
+    LOG.debug(
+        "closing the Bolt connection from {} after {}",
+        channel.remoteAddress(),
+        cause.getClass().getName());
     channel.close();
   }
 

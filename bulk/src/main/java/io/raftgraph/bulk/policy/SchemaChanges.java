@@ -6,6 +6,7 @@ import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ApplySchemaRequest;
 import io.raftgraph.protocol.v1.ApplySchemaResponse;
 import io.raftgraph.protocol.v1.SchemaViolation;
+import io.raftgraph.server.json.ControlCharacters;
 import io.raftgraph.server.json.ProtoJson;
 import java.io.PrintWriter;
 
@@ -21,6 +22,7 @@ public final class SchemaChanges {
     } catch (RaftGraphException e) {
       e.getDetail().getSchemaViolationsList().stream()
           .map(SchemaChanges::formatViolation)
+          .map(ControlCharacters::escapeControls)
           .forEach(errorOutput::println);
       throw e;
     }

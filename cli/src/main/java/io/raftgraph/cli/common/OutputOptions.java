@@ -1,5 +1,8 @@
 package io.raftgraph.cli.common;
 
+import static io.raftgraph.server.json.ControlCharacters.escapeControls;
+import static io.raftgraph.server.json.ControlCharacters.escapeLines;
+
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.protobuf.Message;
 import io.raftgraph.server.json.ProtoJson;
@@ -43,17 +46,19 @@ public final class OutputOptions {
 
   /** Prints {@code message} as JSON: on one line with {@code --format json}, otherwise indented. */
   public void printMessage(Message message) {
-    printMessage(message, () -> ProtoJson.toIndentedText(message));
+    printMessage(message, () -> escapeLines(ProtoJson.toIndentedText(message)));
   }
 
   /** Prints {@code message} with {@code --format json}, and otherwise {@code text}. */
   public void printMessage(Message message, Supplier<String> text) {
-    getWriter().println(isJson() ? ProtoJson.toText(message) : text.get());
+    getWriter().println(isJson() ? escapeControls(ProtoJson.toText(message)) : text.get());
   }
 
   /** Prints {@code fields} as an object with {@code --format json}, and otherwise {@code text}. */
   public void printFields(Map<String, ?> fields, Supplier<String> text) throws IOException {
-    getWriter().println(isJson() ? new ObjectMapper().writeValueAsString(fields) : text.get());
+    getWriter()
+        .println(
+            isJson() ? escapeControls(new ObjectMapper().writeValueAsString(fields)) : text.get());
   }
 
   /** Returns an exception that prints {@code message} and exits with code 2. */

@@ -1,11 +1,12 @@
 package io.raftgraph.cli.cypher;
 
+import static io.raftgraph.server.json.ControlCharacters.escapeControls;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import io.raftgraph.server.cypher.json.JsonResultWriter;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -21,8 +22,6 @@ record ResultPrinter(PrintWriter output, PrintWriter errorOutput, boolean isTerm
     CSV,
     JSON
   }
-
-  private static final Pattern CONTROL = Pattern.compile("[\\p{Cc}\\p{Cf}\\p{Zl}\\p{Zp}]");
 
   /** Includes the apostrophe that marks text, so that removing one restores any value. */
   private static final Pattern FORMULA_START = Pattern.compile("^(?:['\\t\\r\\n]|\\s*[-+=@])");
@@ -161,19 +160,5 @@ record ResultPrinter(PrintWriter output, PrintWriter errorOutput, boolean isTerm
       text.append(formatValue(vertices.get(i)));
     }
     return text.toString();
-  }
-
-  /** Uses the escapes of JSON, so that a JSON document keeps its value. */
-  private static String escapeControls(String text) {
-    return CONTROL
-        .matcher(text)
-        .replaceAll(
-            match ->
-                Matcher.quoteReplacement(
-                    match
-                        .group()
-                        .chars()
-                        .mapToObj("\\u%04X"::formatted)
-                        .collect(Collectors.joining())));
   }
 }

@@ -1,5 +1,7 @@
 package io.raftgraph.cli.maintenance;
 
+import static io.raftgraph.server.json.ControlCharacters.escapeControls;
+
 import io.raftgraph.cli.common.ClientOptions;
 import io.raftgraph.cli.common.OutputOptions;
 import io.raftgraph.engine.runtime.Setting;
@@ -73,8 +75,7 @@ public final class TtlCommand {
   }
 
   private static String formatTtl(EdgeTtl ttl) {
-
-    return ttl.getLabel()
+    return escapeControls(ttl.getLabel())
         + ": "
         + (ttl.getTtlMs() == 0 ? "no TTL" : Setting.formatDuration(ttl.getTtlMs()));
   }

@@ -1,5 +1,7 @@
 package io.raftgraph.cli.stream;
 
+import static io.raftgraph.server.json.ControlCharacters.escapeControls;
+
 import io.raftgraph.cli.common.ClientOptions;
 import io.raftgraph.cli.common.OutputOptions;
 import io.raftgraph.client.stream.StartPosition;
@@ -70,7 +72,10 @@ public final class GroupCommand {
     StringJoiner text = new StringJoiner("\n").add(GROUP_ROW.formatted("MEMBERS", "GROUP"));
     response
         .getGroupsList()
-        .forEach(group -> text.add(GROUP_ROW.formatted(group.getMemberCount(), group.getGroup())));
+        .forEach(
+            group ->
+                text.add(
+                    GROUP_ROW.formatted(group.getMemberCount(), escapeControls(group.getGroup()))));
     output.printMessage(response, text::toString);
   }
 
@@ -93,7 +98,7 @@ public final class GroupCommand {
       text.add(
           SHARD_ROW.formatted(
               shard.getShard(),
-              shard.getOwner().isEmpty() ? "-" : shard.getOwner(),
+              shard.getOwner().isEmpty() ? "-" : escapeControls(shard.getOwner()),
               shard.getToken().isEmpty() ? "-" : shard.getLagChanges(),
               formatExpiry(shard)));
     }
@@ -102,7 +107,7 @@ public final class GroupCommand {
       text.add("Operations: " + filter.getOperationsList());
     }
     if (filter.getLabelsCount() > 0) {
-      text.add("Labels: " + filter.getLabelsList());
+      text.add(escapeControls("Labels: " + filter.getLabelsList()));
     }
     output.printMessage(response, text::toString);
   }

@@ -1,5 +1,6 @@
 package io.raftgraph.cli.stream;
 
+import static io.raftgraph.server.json.ControlCharacters.escapeLines;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.raftgraph.cli.common.CommandException;
@@ -16,10 +17,12 @@ interface LineOutput extends DurableOutput, AutoCloseable {
   default void close() {}
 
   static LineOutput wrapWriter(PrintWriter writer) {
+    boolean isTerminal = System.console() != null && System.console().isTerminal();
     return new LineOutput() {
       @Override
       public void writeLines(byte[] lines) {
-        writer.write(new String(lines, UTF_8));
+        String text = new String(lines, UTF_8);
+        writer.write(isTerminal ? escapeLines(text) : text);
         if (writer.checkError()) {
           throw new CommandException("cannot write to standard output");
         }

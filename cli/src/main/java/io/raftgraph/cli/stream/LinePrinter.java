@@ -19,8 +19,7 @@ final class LinePrinter implements ChangeHandler {
   private final boolean printsHeartbeats;
   private final TokenSaver tokens;
 
-  LinePrinter(LineOutput output, boolean printsHeartbeats, TokenSaver tokens)
-      throws IOException {
+  LinePrinter(LineOutput output, boolean printsHeartbeats, TokenSaver tokens) throws IOException {
     this.output = output;
     this.printsHeartbeats = printsHeartbeats;
     this.tokens = tokens;

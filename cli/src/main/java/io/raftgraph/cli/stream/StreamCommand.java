@@ -145,7 +145,8 @@ public final class StreamCommand implements Callable<Integer> {
         tokens = builder.resolveStartTokens();
         resumeFile.saveTokens(tokens);
       }
-      LinePrinter printer = new LinePrinter(lines, printsHeartbeats, new TokenSaver(lines, resumeFile, tokens));
+      LinePrinter printer =
+          new LinePrinter(lines, printsHeartbeats, new TokenSaver(lines, resumeFile, tokens));
       try (ChangeConsumer consumer = builder.setTokens(tokens).start(printer)) {
         runConsumer(consumer, printer, lines, resumeFile);
       }

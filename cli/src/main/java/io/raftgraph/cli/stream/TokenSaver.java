@@ -59,7 +59,8 @@ final class TokenSaver {
     if (file == null) {
       return sync;
     }
-    lastSave = lastSave.runAfterBothAsync(sync, () -> saveTokens(tokens), Thread::startVirtualThread);
+    lastSave =
+        lastSave.runAfterBothAsync(sync, () -> saveTokens(tokens), Thread::startVirtualThread);
     return lastSave.copy();
   }
 

@@ -1,8 +1,8 @@
 package io.raftgraph.engine.write;
 
 import io.raftgraph.graph.mutation.MutationValidator;
-import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.graph.store.Slice;
+import io.raftgraph.protocol.RaftGraphException;
 
 /** Validates a write request ahead of the write path, for a caller that must act in between. */
 public final class WriteValidation {

@@ -97,7 +97,8 @@ public final class GraphSamples {
     encodeMutations(createMutations(), mutations);
     if (level >= 2) {
       VertexId target = Elements.createVertexId("account", "t6");
-      encodeMutations(List.of(Mutations.putEdge(SOURCE, "paid", target, "", 204, Map.of())), mutations);
+      encodeMutations(
+          List.of(Mutations.putEdge(SOURCE, "paid", target, "", 204, Map.of())), mutations);
     }
     RequestOutcome outcome =
         evaluator.evaluate(

@@ -2,12 +2,14 @@ package io.raftgraph.testing.bolt;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.hash.Hashing;
 import io.raftgraph.client.Elements;
 import io.raftgraph.client.Mutations;
+import io.raftgraph.protocol.Limits;
 import io.raftgraph.protocol.v1.Mutation;
 import io.raftgraph.protocol.v1.WriteRequest;
 import io.raftgraph.testing.process.CommandResult;
@@ -16,6 +18,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -135,6 +138,40 @@ class AuditIT {
                           .hashString(key, UTF_8)
                           .toString());
             });
+  }
+
+  @Test
+  void erasureAboveTheMutationLimitIsRefusedWithoutARecord() throws IOException {
+    Mutation.Builder erasure = Mutation.newBuilder();
+    erasure
+        .getDeleteVertexBuilder()
+        .setVertex(Elements.createVertexId("excess", "k"))
+        .setErase(true);
+    WriteRequest request =
+        WriteRequest.newBuilder()
+            .addAllMutations(Collections.nCopies(Limits.MAX_MUTATION_COUNT + 1, erasure.build()))
+            .build();
+
+    assertThatThrownBy(() -> cluster.nodes().getClient().write(request))
+        .hasMessageStartingWith("LIMIT_EXCEEDED");
+
+    assertThat(readRecords("erase"))
+        .noneMatch(record -> record.at("/erasures/0/label").asText().equals("excess"));
+  }
+
+  @Test
+  void storedControlCharactersAreEscapedInTheOutputOfCommands() throws IOException {
+    String name = "x\u001B[31m\nsecond line";
+    write("control", Mutations.putVertex(Elements.createVertexId("a", "k"), Map.of(name, 1)));
+    Path schema = directory.resolve("strict.json");
+    Files.writeString(schema, "{\"strict\": true, \"vertices\": {\"a\": {}}}");
+
+    String output =
+        runAs("root", "schema", "apply", schema.toString())
+            + ""
+            + runAs("root", "admin", "ttl", "set", name, "100d");
+
+    assertThat(output).contains("x\\u001B[31m\\u000Asecond line").doesNotContain("\u001B");
   }
 
   @Test

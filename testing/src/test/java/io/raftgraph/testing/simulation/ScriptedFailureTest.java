@@ -11,7 +11,6 @@ import io.raftgraph.protocol.v1.GetResponse;
 import io.raftgraph.protocol.v1.WriteResponse;
 import io.raftgraph.raft.RaftNode;
 import java.util.ArrayList;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -146,7 +145,9 @@ class ScriptedFailureTest {
             directory.equals("shards/0")
                 && retiredNames.isEmpty()
                 && retiredNames.addAll(
- follower.disk.list("recycled").stream().filter(name -> !earlierNames.contains(name)).toList()));
+                    follower.disk.list("recycled").stream()
+                        .filter(name -> !earlierNames.contains(name))
+                        .toList()));
     runUntil(() -> !retiredNames.isEmpty());
 
     runUntil(() -> Collections.disjoint(follower.disk.list("recycled"), retiredNames));

@@ -1,6 +1,5 @@
 package io.raftgraph.engine.stream.fetch;
 
-import io.raftgraph.engine.stream.StartTimeWait;
 import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.engine.clock.HeldBackTimes;
 import io.raftgraph.engine.clock.LoggedTimeSearch;
@@ -11,6 +10,7 @@ import io.raftgraph.engine.runtime.Platform;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.shard.Waiter;
+import io.raftgraph.engine.stream.StartTimeWait;
 import io.raftgraph.engine.stream.StreamErrors;
 import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.graph.log.EntryReader;
@@ -24,7 +24,6 @@ import io.raftgraph.raft.Entry;
 import io.raftgraph.storage.segment.LogEntry;
 import io.raftgraph.storage.segment.LogPosition;
 import io.raftgraph.storage.segment.SegmentLog;
-import java.util.concurrent.TimeUnit;
 
 /** Finds a replica's latest position, its earliest one, and the position at a time. */
 public final class PositionFinder {

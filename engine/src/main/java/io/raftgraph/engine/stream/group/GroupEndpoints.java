@@ -1,6 +1,5 @@
 package io.raftgraph.engine.stream.group;
 
-import io.raftgraph.engine.stream.StartTimeWait;
 import com.google.protobuf.ByteString;
 import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.engine.retention.RetentionPolicies;
@@ -8,6 +7,7 @@ import io.raftgraph.engine.runtime.Endpoints;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.RequestContext;
 import io.raftgraph.engine.stream.CompletionCounter;
+import io.raftgraph.engine.stream.StartTimeWait;
 import io.raftgraph.engine.stream.StreamCalls;
 import io.raftgraph.engine.stream.StreamErrors;
 import io.raftgraph.engine.stream.position.GroupPosition;

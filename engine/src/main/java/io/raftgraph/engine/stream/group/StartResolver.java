@@ -1,10 +1,10 @@
 package io.raftgraph.engine.stream.group;
 
-import io.raftgraph.engine.stream.StartTimeWait;
 import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.stream.SnapshotCursor;
+import io.raftgraph.engine.stream.StartTimeWait;
 import io.raftgraph.engine.stream.StreamCalls;
 import io.raftgraph.engine.stream.StreamErrors;
 import io.raftgraph.engine.stream.snapshot.SnapshotPins;
@@ -30,7 +30,11 @@ import java.util.function.LongConsumer;
  * @param onLogPinned receives the id of the pin of a start at EARLIEST; see {@code LogPins}
  */
 public record StartResolver(
-    EngineLoop loop, int shard, StartTimeWait timeWait, Consumer<ErrorDetail> onFailure, LongConsumer onLogPinned) {
+    EngineLoop loop,
+    int shard,
+    StartTimeWait timeWait,
+    Consumer<ErrorDetail> onFailure,
+    LongConsumer onLogPinned) {
   /** Well below the age of 1 s up to which a member without a session relies on its claim. */
   private static final long REPEATED_CLAIM_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
@@ -60,7 +64,9 @@ public record StartResolver(
       long timeMs = start.getFromTimeMs();
       timeWait.awaitTime(
           timeMs,
-          () -> findOnAnyReplica(MessageType.FIND_TIME, output -> output.writeLong(timeMs), onResolved));
+          () ->
+              findOnAnyReplica(
+                  MessageType.FIND_TIME, output -> output.writeLong(timeMs), onResolved));
     } else {
       switch (start.getFrom()) {
         case EARLIEST -> pinEarliest(onResolved);

@@ -64,7 +64,10 @@ public final class StreamService {
   private final Slice batchView = new Slice();
 
   private StreamService(
-      EngineLoop loop, ClusterClock clock, SharedStreamState sharedState, BackgroundScheduler scheduler) {
+      EngineLoop loop,
+      ClusterClock clock,
+      SharedStreamState sharedState,
+      BackgroundScheduler scheduler) {
     this.loop = loop;
     this.clock = clock;
     this.sharedState = sharedState;
@@ -107,9 +110,7 @@ public final class StreamService {
   }
 
   private void registerHandlers(
-      Replicas replicas,
-      BackgroundScheduler scheduler,
-      RetentionService retention) {
+      Replicas replicas, BackgroundScheduler scheduler, RetentionService retention) {
     RetentionPolicies policies = retention.getPolicies();
     loop.scheduleRepeating(FetchService.TICK_INTERVAL_NS, this::runTick);
     SnapshotViews views = SnapshotViews.install(loop, replicas);

@@ -1,12 +1,12 @@
 package io.raftgraph.engine.stream.subscription;
 
-import io.raftgraph.engine.stream.StartTimeWait;
 import static java.util.Objects.requireNonNull;
 
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.stream.ChangeFilter;
 import io.raftgraph.engine.stream.SnapshotCursor;
+import io.raftgraph.engine.stream.StartTimeWait;
 import io.raftgraph.engine.stream.StreamErrors;
 import io.raftgraph.engine.stream.fetch.FetchOptions;
 import io.raftgraph.engine.stream.fetch.FetchReply;
