@@ -18,7 +18,7 @@ public record ClientCredentials(@Nullable Path caCertificate, @Nullable String t
       try {
         builder.setToken(token);
       } catch (IllegalArgumentException e) {
-        throw new CommandException(e.getMessage());
+        throw new CommandException("invalid access token: " + e.getMessage());
       }
     }
     if (caCertificate != null && Files.notExists(caCertificate)) {
