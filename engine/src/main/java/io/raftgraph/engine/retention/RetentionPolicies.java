@@ -50,6 +50,21 @@ public final class RetentionPolicies {
     return resolvePolicy(metadata.get(SystemKeys.RETENTION_POLICY));
   }
 
+  /**
+   * Returns the size to which {@code policy} limits a log of {@code logBytes}. A suspension never
+   * lowers a limit. The lost history may have had any size, so it sets none while the fullest disk
+   * of the shard has {@code spareBytes} for much growth.
+   */
+  long selectSizeBytes(RetentionPolicy policy, long autoSizeBytes, long logBytes, long spareBytes) {
+    SystemValue stored = metadata.get(SystemKeys.RETENTION_POLICY);
+    if (SuspendedRetention.isSuspended(stored)) {
+      return spareBytes > logBytes / 2
+          ? Long.MAX_VALUE
+          : Math.max(autoSizeBytes, applyOverride(decode(stored)).getSizeBytes());
+    }
+    return policy.getSizeBytes() == RetentionSettings.AUTO ? autoSizeBytes : policy.getSizeBytes();
+  }
+
   /** See {@link DeletionPolicy#confirmValues}. */
   void confirmPolicy(
       Replica leader, Consumer<RetentionPolicy> onConfirmed, Runnable onUnconfirmed) {

@@ -247,7 +247,7 @@ public final class RetentionService implements EntryListener {
       retention.advancer().logUnreliableTimes();
       if (replica.isLeader()) {
         long sizeBytes =
-            policy.getSizeBytes() == RetentionSettings.AUTO ? autoSizeBytes : policy.getSizeBytes();
+            policies.selectSizeBytes(policy, autoSizeBytes, logBytes, spareBytes);
         retention.advancer().advanceFloor(timeMs, policy, sizeBytes);
         if (hasLastingShortage) {
           retention.advancer().deleteSnapshotPinsAtFloor(sizeBytes);
