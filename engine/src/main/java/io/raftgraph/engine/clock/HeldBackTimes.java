@@ -56,7 +56,7 @@ public final class HeldBackTimes {
   public static long getStartTimeMs(ShardState state, ClusterClock clock, long timeMs) {
     long startTimeMs = timeMs;
     // The period of a recent jump is not logged yet.
-    if (Math.max(clock.getWallClockErrorMs(), clock.getMaxLagMs()) > ClusterClock.TOLERANCE_MS) {
+    if (clock.getMaxLagMs() > ClusterClock.TOLERANCE_MS) {
       startTimeMs = Math.min(timeMs, clock.getTimeMs() - MAX_DETECTION_DELAY_MS);
     }
     for (Period period : decodePeriods(state.getSystemValue(SystemKeys.HELD_BACK_TIMES))) {

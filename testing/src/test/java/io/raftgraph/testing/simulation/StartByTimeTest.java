@@ -97,7 +97,6 @@ final class StartByTimeTest {
   }
 
   @Test
-  @ExpectedFailure("the node takes its own fast clock for a jump of the majority")
   void oneFastClockDeliversNoEarlierChange() {
     cluster.setClockError(1, Duration.ofSeconds(10));
     cluster.setClockError(2, Duration.ZERO);
@@ -116,11 +115,7 @@ final class StartByTimeTest {
     SubscribeRequest.Builder request = SubscribeRequest.newBuilder();
     if (usesGroup) {
       JoinGroupRequest join =
-          JoinGroupRequest.newBuilder()
-              .setGroup("g")
-              .setMemberId("m")
-              .setFromTimeMs(timeMs)
-              .build();
+          JoinGroupRequest.newBuilder().setGroup("g").setMemberId("m").setFromTimeMs(timeMs).build();
       JoinGroupResponse response = cluster.call(1, join, JoinGroupResponse.parser());
       request.setGroup("g").setEpoch(response.getAssignments(0).getEpoch());
     } else {
