@@ -246,8 +246,7 @@ public final class RetentionService implements EntryListener {
       retention.advancer().recordEntryAges(policy);
       retention.advancer().logUnreliableTimes();
       if (replica.isLeader()) {
-        long sizeBytes =
-            policies.selectSizeBytes(policy, autoSizeBytes, logBytes, spareBytes);
+        long sizeBytes = policies.selectSizeBytes(policy, autoSizeBytes, logBytes, spareBytes);
         retention.advancer().advanceFloor(timeMs, policy, sizeBytes);
         if (hasLastingShortage) {
           retention.advancer().deleteSnapshotPinsAtFloor(sizeBytes);

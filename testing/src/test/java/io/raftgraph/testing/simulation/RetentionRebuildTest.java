@@ -23,7 +23,19 @@ class RetentionRebuildTest {
 
   @AutoClose
   private final BlockingCluster cluster =
-      new BlockingCluster(1, Map.of("log.retention.time", "20s", "log.retention.size", "1MiB", "disk.reserve", "1MiB", "wal.file.size", "64KiB", "wal.reuse.size", "128KiB"));
+      new BlockingCluster(
+          1,
+          Map.of(
+              "log.retention.time",
+              "20s",
+              "log.retention.size",
+              "1MiB",
+              "disk.reserve",
+              "1MiB",
+              "wal.file.size",
+              "64KiB",
+              "wal.reuse.size",
+              "128KiB"));
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

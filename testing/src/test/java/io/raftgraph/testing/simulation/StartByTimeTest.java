@@ -115,7 +115,11 @@ final class StartByTimeTest {
     SubscribeRequest.Builder request = SubscribeRequest.newBuilder();
     if (usesGroup) {
       JoinGroupRequest join =
-          JoinGroupRequest.newBuilder().setGroup("g").setMemberId("m").setFromTimeMs(timeMs).build();
+          JoinGroupRequest.newBuilder()
+              .setGroup("g")
+              .setMemberId("m")
+              .setFromTimeMs(timeMs)
+              .build();
       JoinGroupResponse response = cluster.call(1, join, JoinGroupResponse.parser());
       request.setGroup("g").setEpoch(response.getAssignments(0).getEpoch());
     } else {
