@@ -71,6 +71,14 @@ public final class StandardOutput extends PrintWriter implements DurableOutput {
     return fileType == PIPE_TYPE || fileType == SOCKET_TYPE;
   }
 
+  public static boolean isTerminal(int descriptor) {
+    return (int) CLibrary.callFunction("isatty", descriptor) == 1;
+  }
+
+  public boolean isTerminal() {
+    return isTerminal(DESCRIPTOR);
+  }
+
   private static int readFileType() throws IOException {
     return Files.exists(PATH) ? (int) Files.getAttribute(PATH, "unix:mode") & FILE_TYPE_MASK : 0;
   }

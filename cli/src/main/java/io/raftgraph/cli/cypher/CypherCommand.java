@@ -1,12 +1,12 @@
 package io.raftgraph.cli.cypher;
 
+import static io.raftgraph.cli.common.StandardOutput.isTerminal;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.raftgraph.cli.common.ClientOptions;
 import io.raftgraph.cli.common.CommandException;
 import io.raftgraph.cli.request.ConsistencyOptions;
-import io.raftgraph.graph.memory.CLibrary;
 import io.raftgraph.protocol.v1.ClusterServiceGrpc;
 import io.raftgraph.protocol.v1.GetRequest;
 import io.raftgraph.protocol.v1.NodeInfo;
@@ -144,9 +144,5 @@ public final class CypherCommand implements Callable<Integer> {
         .sorted(Comparator.comparing(node -> !named.contains(node.getGrpcAddress())))
         .map(NodeInfo::getHttpAddress)
         .toList();
-  }
-
-  private static boolean isTerminal(int descriptor) {
-    return (int) CLibrary.callFunction("isatty", descriptor) == 1;
   }
 }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.raftgraph.cli.common.CommandException;
 import io.raftgraph.cli.common.DurableOutput;
+import io.raftgraph.cli.common.StandardOutput;
 import java.io.PrintWriter;
 import java.util.concurrent.CompletableFuture;
 
@@ -17,7 +18,7 @@ interface LineOutput extends DurableOutput, AutoCloseable {
   default void close() {}
 
   static LineOutput wrapWriter(PrintWriter writer) {
-    boolean isTerminal = System.console() != null && System.console().isTerminal();
+    boolean isTerminal = writer instanceof StandardOutput output && output.isTerminal();
     return new LineOutput() {
       @Override
       public void writeLines(byte[] lines) {

@@ -52,13 +52,13 @@ public final class RetentionPolicies {
 
   /**
    * Returns the size to which {@code policy} limits a log of {@code logBytes}. A suspension never
-   * lowers a limit. The lost history may have had any size, so it sets none while the fullest disk
-   * of the shard has {@code spareBytes} for much growth.
+   * lowers a limit. The lost history may have had any size, so it sets none until the fullest disk
+   * of the shard, on which its share is {@code spareBytes}, is nearly full.
    */
   long selectSizeBytes(RetentionPolicy policy, long autoSizeBytes, long logBytes, long spareBytes) {
     SystemValue stored = metadata.get(SystemKeys.RETENTION_POLICY);
     if (SuspendedRetention.isSuspended(stored)) {
-      return spareBytes > logBytes / 2
+      return spareBytes > logBytes / 16
           ? Long.MAX_VALUE
           : Math.max(autoSizeBytes, applyOverride(decode(stored)).getSizeBytes());
     }
