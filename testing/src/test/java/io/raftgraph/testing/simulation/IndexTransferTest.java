@@ -15,6 +15,8 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A build of the index ends however slowly its pages arrive. */
 class IndexTransferTest {
@@ -44,6 +46,32 @@ class IndexTransferTest {
         Map.of("index.page.size", "64KiB", "index.build.rate", ratePerSource / 1024 + "KiB");
     try (BlockingCluster cluster = createCluster(settings)) {
       assertBuildEnds(cluster, Duration.ofSeconds(2 * LOG_BYTES / BYTES_PER_SECOND));
+    }
+  }
+
+  /**
+   * A round trip spans many probes. The replicas hold all of the smaller backlog for reports, and
+   * half of the larger one.
+   */
+  @ParameterizedTest
+  @CsvSource({"150, 6", "600, 1"})
+  void reportsDoNotRepeatABacklogWithEveryProbe(int edgeCount, double maxCopyCount) {
+    try (IndexedCluster indexed = new IndexedCluster(Map.of("index.page.size", "256KiB"))) {
+      BlockingCluster cluster = indexed.cluster;
+      indexed.applySchema(IndexedCluster.SCHEMA);
+      cluster.isolateNode(IndexedCluster.INDEX_NODE);
+      IntStream.range(0, edgeCount).forEach(index -> cluster.write(List.of(createEdge(index))));
+      cluster.setNetworkDelay(IndexedCluster.INDEX_NODE, Duration.ofMillis(400));
+      cluster.healNetwork();
+
+      for (int count = 0; count < 200; count++) {
+        indexed.putVertex(BlockingCluster.findVertex("account", 0), count);
+        cluster.runFor(Duration.ofMillis(100));
+      }
+
+      long backlogBytes = 2L * edgeCount * VALUE_BYTES;
+      assertThat(indexed.getCount("reported.bytes")).isLessThan(maxCopyCount * backlogBytes);
+      assertThat(indexed.getStatus().getLagMs()).isLessThan(2000);
     }
   }
 

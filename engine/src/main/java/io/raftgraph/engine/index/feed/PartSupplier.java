@@ -62,6 +62,7 @@ final class PartSupplier {
   /** Whether the last attempt found no replica with anything newer. Any thread reads it. */
   private volatile boolean isSourceMissing;
 
+  private volatile boolean isFetchingBacklog;
   private volatile long updateUptimeMs;
   private int minEpoch;
   private boolean hasSearchedFile;
@@ -97,6 +98,14 @@ final class PartSupplier {
 
   boolean isSourceMissing() {
     return isSourceMissing;
+  }
+
+  /**
+   * Returns whether a log page is being fetched that follows a full one. Reports would then only
+   * repeat its entries. Thread-safe.
+   */
+  boolean isFetchingBacklog() {
+    return isFetchingBacklog;
   }
 
   /**
@@ -298,6 +307,7 @@ final class PartSupplier {
           installWriter(writer, position);
           if (result.hasMore()) {
             startFetch(sourceNode);
+            isFetchingBacklog = isTransferring;
           } else {
             live.requestNextRound();
           }
@@ -388,6 +398,7 @@ final class PartSupplier {
 
   private void endTransfer() {
     isTransferring = false;
+    isFetchingBacklog = false;
     loop.runAtCycleEnd(onTransferEnded);
   }
 

@@ -99,8 +99,10 @@ final class Prober {
       PartCoverage state = part.getState();
       if (state != null) {
         probe.shard = part.getShard();
-        probe.needsEntries = isSupplier(target.node(), part.getLeaderNode());
-        probe.needsRetransmission = part.needsRetransmission();
+        probe.needsEntries =
+            isSupplier(target.node(), part.getLeaderNode())
+                && !live.getSupplier(probe.shard).isFetchingBacklog();
+        probe.needsRetransmission = part.getRetransmissions().takeRequest(nodeId, round);
         probe.appliedIndex = state.getPosition().index();
         probe.writeTo(output);
       }

@@ -55,8 +55,7 @@ public final class ShardPart {
   private volatile int leaderNode = Topology.NO_NODE;
   private volatile long floorIndex;
 
-  /** Whether the last report that was asked for entries left the part behind its sender. */
-  private volatile boolean needsRetransmission;
+  private final Retransmissions retransmissions = new Retransmissions();
 
   /** A round that reads have waited for in vain. */
   private volatile long overdueRound;
@@ -79,8 +78,8 @@ public final class ShardPart {
     return leaderNode;
   }
 
-  boolean needsRetransmission() {
-    return needsRetransmission;
+  Retransmissions getRetransmissions() {
+    return retransmissions;
   }
 
   /** Returns the highest retention floor that a replica has reported. */
@@ -129,11 +128,8 @@ public final class ShardPart {
     if (isPresent && report.floorIndex > floorIndex) {
       floorIndex = report.floorIndex;
     }
-    if (isPresent
-        && report.isFeed
-        && needsRetransmission != (position.index() < report.appliedIndex)) {
-      needsRetransmission = position.index() < report.appliedIndex;
-    }
+    retransmissions.recordReport(
+        nodeId, round, isPresent && report.isFeed && position.index() < report.appliedIndex);
     useConfiguration(position.configuration());
     quorum.addReport(nodeId, round, report);
     if (leaderNode != quorum.getLeaderNode()) {
