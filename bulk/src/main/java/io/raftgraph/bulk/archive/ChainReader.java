@@ -1,5 +1,7 @@
 package io.raftgraph.bulk.archive;
 
+import static java.util.Objects.requireNonNull;
+
 import io.raftgraph.bulk.BulkException;
 import io.raftgraph.bulk.archive.store.ObjectStore;
 import io.raftgraph.engine.archive.proto.ArchivedSnapshot;
@@ -8,9 +10,12 @@ import io.raftgraph.engine.archive.proto.Increment;
 import io.raftgraph.protocol.v1.LogPoint;
 import io.raftgraph.storage.file.ChunkTable;
 import io.raftgraph.storage.file.CorruptFileException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -78,6 +83,40 @@ public record ChainReader(ObjectStore store, Chain chain) {
       }
     }
     return -1;
+  }
+
+  /**
+   * Returns this chain without the oldest objects that the store lacks. A manifest still names them
+   * if it was read or copied before a pruning.
+   */
+  public ChainReader omitPrunedObjects() {
+    long firstNumber =
+        ArchiveFormat.parseNumbers(store.listNames(ArchiveFormat.getLogDirectory(chain))).stream()
+            .map(first -> ArchiveFormat.getIncrementDirectory(chain, first))
+            .flatMap(directory -> ArchiveFormat.parseNumbers(store.listNames(directory)).stream())
+            .filter(number -> number >= chain.getFirstIncrement())
+            .findFirst()
+            .orElse(chain.getFirstIncrement());
+    Optional<Increment> first =
+        firstNumber == chain.getFirstIncrement() ? Optional.empty() : findIncrement(firstNumber);
+    Set<String> names = Set.copyOf(store.listNames(ArchiveFormat.getSnapshotDirectory(chain)));
+    Predicate<ArchivedSnapshot> isUsable =
+        snapshot ->
+            names.contains(ArchiveFormat.getSnapshotName(snapshot))
+                && first.stream()
+                    .allMatch(
+                        increment ->
+                            increment.getRanges(snapshot.getShard()).getEnd().getIndex()
+                                <= snapshot.getPosition().getIndex());
+    Chain.Builder present = chain.toBuilder().setFirstIncrement(firstNumber).clearSnapshots();
+    for (ArchivedSnapshot snapshot : chain.getSnapshotsList()) {
+      // Without a shard's last snapshot, the archive is incomplete, and a restore names that file.
+      if (isUsable.test(snapshot)
+          || snapshot.equals(listSnapshots(snapshot.getShard(), Long.MAX_VALUE).getLast())) {
+        present.addSnapshots(snapshot);
+      }
+    }
+    return new ChainReader(store, present.build());
   }
 
   /**
@@ -195,15 +234,47 @@ public record ChainReader(ObjectStore store, Chain chain) {
     }
   }
 
-  /** Reads and checks every object. */
+  /** Reads and checks every object, except those that a running writer prunes meanwhile. */
   public void verifyObjects(TaskRunner tasks) {
+    AtomicReference<Chain> listed = new AtomicReference<>(chain);
     tasks.runForEach(
         chain.getSnapshotsList(),
         MAX_CONCURRENT_READS,
-        snapshot -> readSnapshot(snapshot, (_, _, _) -> {}));
-    List<Long> numbers =
-        LongStream.rangeClosed(chain.getFirstIncrement(), findLastNumber()).boxed().toList();
-    tasks.runForEach(numbers, MAX_CONCURRENT_READS, this::readIncrement);
+        snapshot ->
+            verifyIfListed(
+                listed,
+                current -> current.getSnapshotsList().contains(snapshot),
+                () -> readSnapshot(snapshot, (_, _, _) -> {})));
+    tasks.runForEach(
+        LongStream.rangeClosed(chain.getFirstIncrement(), findLastNumber()).boxed().toList(),
+        MAX_CONCURRENT_READS,
+        number ->
+            verifyIfListed(
+                listed,
+                current -> current.getId() != 0 && number >= current.getFirstIncrement(),
+                () -> readIncrement(number)));
+  }
+
+  /**
+   * {@code listed} has the chain as of the last manifest that was read, or the default instance.
+   */
+  private void verifyIfListed(
+      AtomicReference<Chain> listed, Predicate<Chain> isListed, Runnable read) {
+    try {
+      if (isListed.test(requireNonNull(listed.get()))) {
+        read.run();
+      }
+    } catch (BulkException | UncheckedIOException e) {
+      Chain current =
+          Archive.open(store).manifest().getChainsList().stream()
+              .filter(other -> other.getId() == chain.getId())
+              .findAny()
+              .orElse(Chain.getDefaultInstance());
+      listed.set(current);
+      if (isListed.test(current)) {
+        throw e;
+      }
+    }
   }
 
   private byte[] readExactRange(String key, long offset, int length) {

@@ -27,8 +27,9 @@ final class ShardBackup implements ChangeHandler {
   private volatile boolean isComplete;
   private long vertexCount;
   private long edgeCount;
+  private String lastToken = "";
 
-  private ShardBackup(OutputStream output) {
+  ShardBackup(OutputStream output) {
     this.output = output;
   }
 
@@ -58,7 +59,7 @@ final class ShardBackup implements ChangeHandler {
   private void awaitCompletion(ChangeConsumer consumer, int shard) throws InterruptedException {
     var _ = consumer.getCompletion().whenComplete((_, _) -> ended.countDown());
     while (!ended.await(STALL_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
-      if (!hasProgress.getAndSet(false)) {
+      if (!takeProgress()) {
         throw new BulkException(
             "shard %d sent no row for %d s, so the backup is incomplete; see raftgraph status"
                 .formatted(shard, STALL_TIMEOUT_SECONDS));
@@ -66,6 +67,20 @@ final class ShardBackup implements ChangeHandler {
     }
     if (!isComplete) {
       consumer.awaitCompletion();
+    }
+  }
+
+  /** Returns whether the snapshot has advanced since the last call. */
+  boolean takeProgress() {
+    return hasProgress.getAndSet(false);
+  }
+
+  /** The filter drops in halves, so only the token advances at a vertex with many. */
+  @Override
+  public void onToken(int shard, String token) {
+    if (!token.equals(lastToken)) {
+      lastToken = token;
+      hasProgress.set(true);
     }
   }
 

@@ -72,7 +72,7 @@ public final class BackupCommand implements Callable<Integer> {
       Archive archive = Archive.openComplete(store);
       var _ = RestorePoint.findLatest(archive);
       archive.listChains().forEach(chain -> chain.verifyObjects(new TaskRunner(executor)));
-      ArchiveReport.printChains(archive, verifyOutput);
+      ArchiveReport.printChains(Archive.open(store), verifyOutput);
     }
   }
 

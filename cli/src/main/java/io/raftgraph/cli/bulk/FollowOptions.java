@@ -27,6 +27,12 @@ final class FollowOptions {
   private static final long MIN_LOG_BYTES = 16 << 20;
   private static final Duration DEFAULT_RETENTION = Duration.ofDays(7);
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+
+  /**
+   * Without {@code --follow}, a run starts no further copy of a snapshot that it can do without.
+   */
+  private static final Duration SNAPSHOT_TIMEOUT = Duration.ofMinutes(30);
+
   private static final Duration MAX_PRUNE_INTERVAL = Duration.ofMinutes(10);
 
   @Option(
@@ -87,11 +93,11 @@ final class FollowOptions {
           isFollowing ? steps.retryStep("opening the archive", openArchiver) : openArchiver.get();
       steps.repeatWhileBehind("reading the logs", interval, archiver::copyLogs);
       steps.repeatStep("fetching the cluster map", POLL_INTERVAL, archiver::refreshMap);
-      steps.repeatStep("copying snapshots", POLL_INTERVAL, archiver::copySnapshots);
       Set<Long> reportedStartsMs = ConcurrentHashMap.newKeySet();
       Runnable reportPeriods = () -> printPeriodAlerts(archiver, reportedStartsMs, output);
       LongSupplier getTimeMs = () -> archiver.isRestorable() ? archiver.getCompleteTimeMs() : 0;
       if (isFollowing) {
+        steps.repeatStep("copying snapshots", POLL_INTERVAL, archiver::copySnapshots);
         steps.repeatStep("reporting", reportInterval, () -> steps.printLag(getTimeMs.getAsLong()));
         steps.repeatStep("checking the times", POLL_INTERVAL, reportPeriods);
         steps.repeatStep(
@@ -100,14 +106,9 @@ final class FollowOptions {
             () -> pruneArchive(archiver, steps));
         steps.awaitCompletion();
       } else {
+        long deadlineNs = System.nanoTime() + SNAPSHOT_TIMEOUT.toNanos();
         steps.repeatStep(
-            "waiting",
-            interval,
-            () -> {
-              if (archiver.hasCaughtUp() && archiver.isRestorable()) {
-                steps.finishSteps();
-              }
-            });
+            "copying snapshots", interval, () -> copyDueSnapshots(archiver, steps, deadlineNs));
         steps.awaitCompletion();
         if (keptDuration != null) {
           pruneArchive(archiver, steps);
@@ -115,6 +116,22 @@ final class FollowOptions {
         reportPeriods.run();
         steps.printLag(getTimeMs.getAsLong());
       }
+    }
+  }
+
+  /**
+   * Finishes {@code steps} once the archive is current and has the snapshots that were due then.
+   */
+  private static void copyDueSnapshots(Archiver archiver, RepeatedSteps steps, long deadlineNs) {
+    boolean isCurrent = archiver.hasCaughtUp() && archiver.isRestorable();
+    if (isCurrent && System.nanoTime() - deadlineNs >= 0) {
+      steps.printWarning("some due snapshots were not copied; the next run copies them");
+      steps.finishSteps();
+      return;
+    }
+    archiver.copySnapshots();
+    if (isCurrent && !archiver.awaitsSnapshots()) {
+      steps.finishSteps();
     }
   }
 

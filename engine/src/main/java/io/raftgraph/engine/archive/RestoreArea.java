@@ -264,7 +264,9 @@ public final class RestoreArea implements AutoCloseable {
     } catch (CorruptFileException e) {
       // The next session receives the shard again.
       getShard(shard).deleteFiles();
-      throw e;
+      throw new RaftGraphException(
+          ErrorCode.CONDITION_FAILED,
+          "shard %d has discarded its staged files: %s".formatted(shard, e.getMessage()));
     }
     return RestoreAreaState.FinalEntry.newBuilder()
         .setShard(shard)

@@ -2,6 +2,7 @@ package io.raftgraph.storage.segment;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.raftgraph.storage.simulation.SimulatedCrashError;
 import io.raftgraph.storage.simulation.SimulatedFileSystem;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -61,6 +62,35 @@ class SegmentLogTest {
       assertThat(source.getFirstIndex()).isBetween(index - 30L, (long) index);
     }
     assertThat(source.readEntries(source.getFirstIndex() - 1, 100)).isEmpty();
+  }
+
+  @Test
+  void crashInATrimKeepsTheRetainedEntriesAndIsNoDamage() {
+    boolean hasCrashed = true;
+    for (int mutationCount = 0; hasCrashed; mutationCount++) {
+      String directory = "trimmed-" + mutationCount;
+      SegmentLog log = new SegmentLog(environment, directory);
+      appendThrough(log, 10);
+      log.sealActiveSegment();
+      log.sync();
+      disk.scheduleCrash(mutationCount);
+      try {
+        log.trimPrefix(6);
+        hasCrashed = false;
+      } catch (SimulatedCrashError e) {
+        // The recovery below checks what remains.
+      }
+      disk.crashProcess();
+
+      SegmentRecovery recovery = new SegmentRecovery(disk, directory, 5, 1);
+      assertThat(recovery.hasLostHistory()).isFalse();
+      assertThat(recovery.getDamagedPaths(true)).isEmpty();
+      SegmentLog recovered = recovery.open(environment, false);
+      recovered.trimPrefix(6);
+      assertThat(recovered.getFirstIndex()).isEqualTo(6);
+      assertThat(recovered.readEntries(6, 1000)).hasSize(5);
+      assertThat(disk.list(directory)).hasSize(2);
+    }
   }
 
   @Test

@@ -11,10 +11,13 @@ import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.ReadArchiveLogRequest;
+import io.raftgraph.protocol.v1.RoutingRequest;
 import io.raftgraph.storage.simulation.SimulatedCrashError;
 import io.raftgraph.storage.simulation.SimulatedFileSystem;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +30,7 @@ final class ArchiveOperator implements NodeCaller {
   static final TaskRunner TASKS = new TaskRunner(Runnable::run);
 
   private static final long STEP_NS = 500 * Scheduler.MICROSECOND_NS;
+  private static final long CALL_TIMEOUT_NS = 10 * Scheduler.SECOND_NS;
 
   final SimulatedFileSystem disk = new SimulatedFileSystem();
   final ObjectStore store = new DirectoryStore(disk, "archive");
@@ -34,6 +38,9 @@ final class ArchiveOperator implements NodeCaller {
 
   /** The group whose log reads fail, or -1. */
   int unreachableShard = -1;
+
+  /** The addresses at which a call fails only after a timeout. */
+  final Set<String> silentAddresses = new HashSet<>();
 
   /** By how much the archiver's wall clock is ahead. */
   long clockErrorMs;
@@ -108,6 +115,11 @@ final class ArchiveOperator implements NodeCaller {
     if (request instanceof ReadArchiveLogRequest read
         && read.getSource().getShard() == unreachableShard) {
       throw new RaftGraphException(ErrorCode.UNAVAILABLE, "the shard is unreachable");
+    }
+    if (silentAddresses.contains(address)) {
+      // Only the map is fetched on a thread of its own.
+      cluster.scheduler.runFor(request instanceof RoutingRequest ? 0 : CALL_TIMEOUT_NS);
+      throw new RaftGraphException(ErrorCode.UNAVAILABLE, address + " does not answer");
     }
     SimulatedProcess process =
         cluster.getMachines().stream()

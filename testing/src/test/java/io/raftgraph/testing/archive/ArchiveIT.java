@@ -17,6 +17,7 @@ import io.raftgraph.cli.security.LoopbackSecurity;
 import io.raftgraph.client.Elements;
 import io.raftgraph.client.Mutations;
 import io.raftgraph.client.RaftGraphClient;
+import io.raftgraph.engine.archive.proto.Chain;
 import io.raftgraph.protocol.v1.Schema;
 import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.protocol.v1.VertexSchema;
@@ -27,6 +28,7 @@ import io.raftgraph.testing.process.CheckedLoad;
 import io.raftgraph.testing.process.CommandResult;
 import io.raftgraph.testing.process.TestCluster;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -169,6 +171,12 @@ class ArchiveIT {
       assertThat(directory.resolve("archive").resolve(ArchiveFormat.CHAINS).toFile().mkdirs())
           .isTrue();
       var _ = source.getLauncher().runCommand("backup", location);
+      // A run without --follow waits for the snapshots that are due.
+      int snapshotCount = openArchive().manifest().getChains(0).getSnapshotsCount();
+      source.getClient().write(Mutations.putVertex(ACCOUNT, Map.of("risk", 2L)));
+      var _ = source.getLauncher().runCommand("backup", location, "--snapshot-interval=10ms");
+      assertThat(openArchive().manifest().getChains(0).getSnapshotsCount())
+          .isGreaterThan(snapshotCount);
     }
     try (TestCluster target = startSecureNode("target", targetSecurity, true)) {
       var _ = target.getLauncher().runCommand("restore", location);
@@ -198,14 +206,17 @@ class ArchiveIT {
         });
   }
 
+  private Archive openArchive() {
+    return Archive.open(new DirectoryStore(new LocalFileSystem(directory.resolve("archive")), ""));
+  }
+
   private void assertRefusals(TestCluster target, String location, String until)
       throws IOException {
     assertFails(
         target.runCommand("restore", location, "--until=2001-01-01T00:00:00Z"), "it covers");
     assertFails(target.runCommand("restore", location, "--promote"), "no standby");
     assertThat(target.runCommand("restore", location, "--until=yesterday").exitCode()).isEqualTo(2);
-    Archive archive =
-        Archive.open(new DirectoryStore(new LocalFileSystem(directory.resolve("archive")), ""));
+    Archive archive = openArchive();
     ChainReader chain = archive.listChains().getFirst();
     long lastNumber =
         RestorePoint.findAt(archive, Instant.parse(until.split("=", 2)[1]).toEpochMilli())
@@ -262,6 +273,7 @@ class ArchiveIT {
       String location = "--dir=s3://" + S3Server.BUCKET + "/graph";
       String endpoint = "--s3-endpoint=" + server.getEndpoint();
       assertStoreContract(server.getEndpoint());
+      assertOnlyEarlierSnapshotUploadsAreAborted(server.getEndpoint());
       applyPolicies(source, "30d");
       source.runCommand("backup", location, endpoint).requireSuccess();
       assertOneOfTwoArchiversStops(source, location, endpoint);
@@ -349,6 +361,23 @@ class ArchiveIT {
       store.deleteObjects("a/b");
       assertThat(store.readObject("a/b")).isNull();
       assertThat(store.readObject("a/d/e")).isNull();
+    }
+  }
+
+  private static void assertOnlyEarlierSnapshotUploadsAreAborted(URI endpoint) {
+    String url = "s3://" + S3Server.BUCKET + "/uploads";
+    String directory = ArchiveFormat.getSnapshotDirectory(Chain.getDefaultInstance());
+    try (ObjectStore first = new S3Store(url, endpoint, "us-east-1");
+        ObjectStore second = new S3Store(url, endpoint, "us-east-1");
+        ObjectStore.Upload foreign = first.beginUpload("other/file");
+        ObjectStore.Upload running = first.beginUpload(directory + "/0");
+        ObjectStore.Upload abandoned = first.beginUpload(directory + "/1")) {
+      Stream.of(foreign, running, abandoned).forEach(upload -> upload.writeBytes(new byte[1]));
+      second.prepareWrites();
+      running.commit();
+      second.discardEarlierUploads();
+      foreign.commit();
+      assertThatThrownBy(abandoned::commit).isInstanceOf(UncheckedIOException.class);
     }
   }
 

@@ -12,6 +12,8 @@ import io.raftgraph.bulk.archive.restore.RestorePoint;
 import io.raftgraph.bulk.archive.store.DirectoryStore;
 import io.raftgraph.bulk.archive.store.ObjectStore;
 import io.raftgraph.client.Mutations;
+import io.raftgraph.protocol.v1.EdgeTtl;
+import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.storage.simulation.SimulatedFileSystem;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
@@ -84,6 +86,37 @@ class ArchiveCopyTest {
         copy.deleteObjects(key);
         assertIncomplete(copy, key);
       }
+    }
+  }
+
+  @Test
+  void manifestFromBeforeAPruningRestoresTheTimesThatRemain() {
+    try (BlockingCluster cluster = new BlockingCluster(4, Map.of())) {
+      ArchiveOperator operator =
+          new ArchiveOperator(
+              cluster.cluster,
+              new Archiver.Options(Duration.ofSeconds(2), Duration.ofSeconds(2), 1 << 30));
+      for (int count = 0; count < 100; count++) {
+        for (int shard = 0; shard < BlockingCluster.SHARD_COUNT; shard++) {
+          VertexId vertex = BlockingCluster.findVertex("account", shard);
+          cluster.write(List.of(Mutations.putVertex(vertex, Map.of("n", count))));
+        }
+        var _ =
+            cluster.call(
+                EdgeTtl.newBuilder().setLabel("paid").setTtlMs(3_600_000 + count).build(),
+                EdgeTtl.parser());
+        ArchiveTest.catchUp(cluster, operator);
+      }
+      Archive earlier = Archive.open(operator.store);
+      operator.pruneArchive();
+      Archive pruned = Archive.open(operator.store);
+      assertThat(pruned.manifest().getChains(0).getFirstIncrement()).isGreaterThan(40);
+
+      long timeMs =
+          RestorePoint.findRange(earlier.listChains().getLast()).orElseThrow().earliestMs();
+      assertThat(RestorePoint.findAt(earlier, timeMs).ends())
+          .isEqualTo(RestorePoint.findAt(pruned, timeMs).ends());
+      earlier.listChains().getLast().verifyObjects(ArchiveOperator.TASKS);
     }
   }
 

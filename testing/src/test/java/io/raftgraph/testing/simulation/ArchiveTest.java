@@ -202,6 +202,28 @@ class ArchiveTest {
   }
 
   @Test
+  void archiveKeepsUpWithASurvivorWhoseLostPeersDropAllPackets() {
+    try (BlockingCluster cluster = new BlockingCluster(3, Map.of())) {
+      ArchiveOperator operator = new ArchiveOperator(cluster.cluster, OPTIONS);
+      catchUp(cluster, operator);
+      for (int nodeId : List.of(2, 3)) {
+        cluster.crashNode(nodeId, Duration.ofHours(1));
+        operator.silentAddresses.add(cluster.cluster.describeNode(nodeId).getGrpcAddress());
+      }
+      cluster.forceLeader(1);
+      operator.runSteps();
+      catchUp(cluster, operator);
+
+      long startMs = cluster.getTrueTimeMs();
+      for (int round = 0; round < 5; round++) {
+        catchUp(cluster, operator);
+      }
+
+      assertThat(cluster.getTrueTimeMs() - startMs).as("simulated time").isLessThan(10_000);
+    }
+  }
+
+  @Test
   void restoreToATimeBeforeARebuildDoesNotReuseItsEpoch() {
     try (BlockingCluster cluster = new BlockingCluster(3, Map.of())) {
       ArchiveOperator operator = new ArchiveOperator(cluster.cluster, OPTIONS);

@@ -157,9 +157,12 @@ public final class Archiver {
         : RepeatedTimes.readAllPeriods(current.getLastIncrement()).listPeriods();
   }
 
-  /** Fetches the cluster map after a failure. A node that does not answer delays only this step. */
+  /**
+   * Fetches the cluster map after a failure, and until all nodes are back. A node that does not
+   * answer delays only this step.
+   */
   public void refreshMap() {
-    if (needsMap) {
+    if (needsMap || sources.hasUnusableNodes()) {
       needsMap = false;
       List<Chain> chains = writer.getArchive().manifest().getChainsList();
       sources.refreshMap(chains.isEmpty() ? 0 : chains.getLast().getPlanId());
@@ -174,6 +177,12 @@ public final class Archiver {
         throw failure.get();
       }
     }
+  }
+
+  /** Returns whether a due snapshot waits for its checkpoint or its copy. */
+  public boolean awaitsSnapshots() {
+    LogFollower current = follower;
+    return current == null || snapshots.awaitsSnapshots(current.getChain());
   }
 
   /** Data is deleted only if it is old by both the cluster's time and {@code nowMs}. */

@@ -21,6 +21,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicReference;
@@ -44,6 +45,9 @@ final class ClusterSources {
 
   /** The answers from which {@link #map} was chosen. */
   private volatile Map<String, ClusterMap> mapsByAddress = Map.of();
+
+  /** The nodes that did not answer then, or ran another recovery plan. */
+  private volatile Set<String> unusableAddresses = Set.of();
 
   ClusterSources(NodeCaller caller, TaskRunner tasks, List<String> seedAddresses) {
     this.caller = caller;
@@ -86,6 +90,18 @@ final class ClusterSources {
                     .thenComparingLong(ClusterMap::getVersion))
             .orElseThrow(() -> requireNonNull(failure.get()));
     mapsByAddress = answers;
+    unusableAddresses =
+        addresses.stream()
+            .filter(
+                address ->
+                    !answers.containsKey(address)
+                        || RecoveryPlans.getPlanId(answers.get(address))
+                            != RecoveryPlans.getPlanId(map))
+            .collect(Collectors.toUnmodifiableSet());
+  }
+
+  boolean hasUnusableNodes() {
+    return !unusableAddresses.isEmpty();
   }
 
   /**
@@ -128,7 +144,10 @@ final class ClusterSources {
         .build();
   }
 
-  /** Returns the addresses of the replicas of {@code shard}, with the chosen one first. */
+  /**
+   * Returns the addresses of the replicas of {@code shard}, with the chosen one first. It omits the
+   * unusable nodes unless all are, because each call to one may take a timeout.
+   */
   List<String> listAddresses(int shard) {
     ClusterMap current = map;
     ShardPlacement placement =
@@ -140,6 +159,10 @@ final class ClusterSources {
             .collect(Collectors.toCollection(ArrayList::new));
     // The first node is the preferred leader, and the second its successor.
     Collections.reverse(addresses);
+    Set<String> unusable = unusableAddresses;
+    if (!unusable.containsAll(addresses)) {
+      addresses.removeAll(unusable);
+    }
     Collections.rotate(addresses, -rotationsByShard.getOrDefault(shard, 0));
     return addresses;
   }

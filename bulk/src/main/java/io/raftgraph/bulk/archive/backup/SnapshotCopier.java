@@ -68,6 +68,10 @@ final class SnapshotCopier {
         .findFirst();
   }
 
+  boolean awaitsSnapshots(Chain chain) {
+    return awaitedIndexes.keySet().stream().anyMatch(key -> key.getFirst() == chain.getId());
+  }
+
   private Optional<RaftGraphException> copyIfDue(
       ChainReader chain, int shard, LogFollower follower) {
     Increment increment = follower.getLastIncrement();

@@ -40,7 +40,8 @@ public record RestorePoint(ChainReader chain, Increment last, List<LogPoint> end
   /**
    * Returns the range of {@code chain}, unless it is abandoned or has no restorable increment yet.
    */
-  public static Optional<TimeRange> findRange(ChainReader chain) {
+  public static Optional<TimeRange> findRange(ChainReader listedChain) {
+    ChainReader chain = listedChain.omitPrunedObjects();
     return chain
         .searchLast(chain.findLastPresentNumber(), _ -> true)
         .filter(last -> chain.isRestorable(last) && !chain.chain().getIsAbandoned())
