@@ -12,6 +12,7 @@ import io.raftgraph.cypher.plan.PlanPrinter;
 import io.raftgraph.cypher.semantic.BoundClause;
 import io.raftgraph.cypher.semantic.BoundQuery;
 import io.raftgraph.cypher.semantic.Update;
+import io.raftgraph.cypher.temporal.TemporalException;
 import io.raftgraph.cypher.transaction.Transaction;
 import java.time.DateTimeException;
 import java.util.Arrays;
@@ -146,7 +147,8 @@ public final class CompiledStatement {
       throw new CypherException(ErrorKind.ARITHMETIC_ERROR, "Arithmetic error: " + e.getMessage());
     } catch (DateTimeException e) {
       throw new CypherException(
-          ErrorKind.ARGUMENT_ERROR, "Invalid temporal value: " + e.getMessage());
+          ErrorKind.ARGUMENT_ERROR,
+          "Invalid temporal value: " + TemporalException.describeError(e));
     }
   }
 }

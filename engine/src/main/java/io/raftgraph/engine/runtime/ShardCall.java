@@ -1,9 +1,13 @@
 package io.raftgraph.engine.runtime;
 
 import io.raftgraph.engine.wire.MessageType;
+import io.raftgraph.protocol.Errors;
+import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
+import java.util.EnumSet;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +22,15 @@ public abstract class ShardCall {
     ANY_REPLICA,
     NODE
   }
+
+  /** The changes whose failure goes to a client, to which most codes mean "not applied". */
+  private static final Set<MessageType> ADMIN_CHANGES =
+      EnumSet.of(
+          MessageType.COMPARE_AND_SET_VALUE,
+          MessageType.CHANGE_MEMBERSHIP,
+          MessageType.RAISE_FEATURE_LEVEL,
+          MessageType.SET_GROUP_FILTER,
+          MessageType.DELETE_GROUP);
 
   long id;
   int shard;
@@ -51,7 +64,7 @@ public abstract class ShardCall {
 
       @Override
       protected void onFailure(ErrorDetail error) {
-        onFailure.accept(error);
+        onFailure.accept(describeOutcome(error));
       }
     };
   }
@@ -79,5 +92,15 @@ public abstract class ShardCall {
   /** Returns whether an attempt got no answer, so that it may have taken effect or still may. */
   public final boolean hasAmbiguousAttempt() {
     return unansweredCount > 0;
+  }
+
+  /** Even a handler's refusal may result from an earlier attempt, as a failed condition can. */
+  final ErrorDetail describeOutcome(ErrorDetail error) {
+    return hasAmbiguousAttempt() && ADMIN_CHANGES.contains(type)
+        ? Errors.createDetail(
+            ErrorCode.OUTCOME_UNKNOWN,
+            "the change may have been applied; read its state, or repeat the call. %s: %s"
+                .formatted(error.getCode(), error.getMessage()))
+        : error;
   }
 }

@@ -1,11 +1,8 @@
 package io.raftgraph.engine.schema;
 
-import static java.util.Objects.requireNonNull;
-
 import io.raftgraph.engine.index.IndexStates;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.RequestContext;
-import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.shard.SystemValueCalls;
 import io.raftgraph.engine.wire.SystemKeys;
 import io.raftgraph.graph.mutation.FieldChecks;
@@ -23,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -60,11 +56,6 @@ final class ApplyOperation {
   private long revision;
 
   private Stage stage = Stage.UNKNOWN;
-  private @Nullable ShardCall storeCall;
-
-  /** Whether an unanswered attempt may have stored a revision that another has since replaced. */
-  private boolean mayHaveStored;
-
   private boolean mayContinue;
   private long pollIntervalNs = MIN_POLL_INTERVAL_NS;
 
@@ -101,18 +92,22 @@ final class ApplyOperation {
   private void selectRevision(SchemaProgress progress) {
     SchemaState state = progress.state();
     boolean isAccepted = schema.equals(state.accepted());
+    boolean isOutdated =
+        request.hasExpectedVersion() && request.getExpectedVersion() != state.version();
     if (context.isCancelled()) {
       failRequest(Errors.createDetail(ErrorCode.UNAVAILABLE, "the request was cancelled"));
-    } else if (request.hasExpectedVersion()
-        && request.getExpectedVersion() != state.version()
-        && !isAccepted) {
+    } else if (isOutdated && !isAccepted) {
       context.fail(
-          mayHaveStored ? ErrorCode.OUTCOME_UNKNOWN : ErrorCode.CONDITION_FAILED,
+          ErrorCode.CONDITION_FAILED,
           "expected_version is %s, but the schema has version %d; read it again"
               .formatted(Long.toUnsignedString(request.getExpectedVersion()), state.version()));
     } else if (schema.equals(state.candidate())) {
       revision = state.revision();
       mayContinue = true;
+      onProgress(progress);
+    } else if (isOutdated && state.candidate() != null) {
+      // A repeat of the accepted change must not cancel the one that follows it.
+      revision = state.version();
       onProgress(progress);
     } else if (request.getRescan() || !state.accepted().implies(schema)) {
       storeState(progress, state.proposeSchema(schema, progress.epoch()));
@@ -129,30 +124,26 @@ final class ApplyOperation {
     mayContinue = true;
     revision = next.revision();
     stage = next.candidate() == null ? Stage.ACCEPTED : Stage.PROPOSED;
-    storeCall =
-        SystemValueCalls.startCompareAndSet(
-            loop,
-            loop.getTopology().getMetadataShard(),
-            SystemKeys.SCHEMA_STATE,
-            previous.valueVersion(),
-            next.encode(new WireWriter()).toByteArray(),
-            loop.getNowNs() + STORE_TIMEOUT_NS,
-            () -> {
-              LOG.info(
-                  "Submitted a schema: revision={}, principal='{}'",
-                  revision,
-                  context.getPrincipal());
-              schedulePoll();
-            },
-            error -> {
-              if (error.getCode() == ErrorCode.CONDITION_FAILED) {
-                mayHaveStored |= requireNonNull(storeCall).hasAmbiguousAttempt();
-                stage = Stage.UNKNOWN;
-                submitChange();
-              } else {
-                failRequest(error);
-              }
-            });
+    SystemValueCalls.compareAndSet(
+        loop,
+        loop.getTopology().getMetadataShard(),
+        SystemKeys.SCHEMA_STATE,
+        previous.valueVersion(),
+        next.encode(new WireWriter()).toByteArray(),
+        loop.getNowNs() + STORE_TIMEOUT_NS,
+        () -> {
+          LOG.info(
+              "Submitted a schema: revision={}, principal='{}'", revision, context.getPrincipal());
+          schedulePoll();
+        },
+        error -> {
+          if (error.getCode() == ErrorCode.CONDITION_FAILED) {
+            stage = Stage.UNKNOWN;
+            submitChange();
+          } else {
+            failRequest(error);
+          }
+        });
   }
 
   private void schedulePoll() {

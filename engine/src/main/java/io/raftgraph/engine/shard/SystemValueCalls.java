@@ -56,31 +56,18 @@ public final class SystemValueCalls {
       long deadlineNs,
       Runnable onCommitted,
       Consumer<ErrorDetail> onFailure) {
-    ShardCall _ =
-        startCompareAndSet(
-            loop, shard, key, expectedVersion, value, deadlineNs, onCommitted, onFailure);
-  }
-
-  /** Like {@link #compareAndSet}, for a caller that needs {@link ShardCall#hasAmbiguousAttempt}. */
-  public static ShardCall startCompareAndSet(
-      EngineLoop loop,
-      int shard,
-      String key,
-      long expectedVersion,
-      byte @Nullable [] value,
-      long deadlineNs,
-      Runnable onCommitted,
-      Consumer<ErrorDetail> onFailure) {
     CompareAndSetRequest.Builder request =
         CompareAndSetRequest.newBuilder().setKey(key).setExpectedVersion(expectedVersion);
     if (value != null) {
       request.setValue(ByteString.copyFrom(value));
     }
-    ShardCall call =
-        ShardCall.of(
-            output -> output.writeMessage(request.build()), _ -> onCommitted.run(), onFailure);
-    loop.getCalls().callLeader(shard, MessageType.COMPARE_AND_SET_VALUE, deadlineNs, call);
-    return call;
+    loop.getCalls()
+        .callLeader(
+            shard,
+            MessageType.COMPARE_AND_SET_VALUE,
+            deadlineNs,
+            ShardCall.of(
+                output -> output.writeMessage(request.build()), _ -> onCommitted.run(), onFailure));
   }
 
   /** Reads the values whose keys start with {@code prefix}, linearizably. */

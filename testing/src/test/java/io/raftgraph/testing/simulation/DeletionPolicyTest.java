@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.raftgraph.client.Mutations;
 import io.raftgraph.engine.retention.RetentionFloor;
+import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.protocol.v1.Change;
 import io.raftgraph.protocol.v1.EdgeTtl;
 import io.raftgraph.protocol.v1.RetentionPolicy;
@@ -14,6 +15,7 @@ import io.raftgraph.protocol.v1.WriteRequest;
 import io.raftgraph.protocol.v1.WriteResponse;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -48,6 +50,31 @@ final class DeletionPolicyTest {
       assertThatThrownBy(() -> cluster.call(metadataLeader, REMOVAL, EdgeTtl.parser()))
           .hasMessageContaining("may still apply the previous one");
     }
+  }
+
+  @Test
+  void changeWhoseReplyIsLostHasAnUnknownOutcome() {
+    try (BlockingCluster cluster = new BlockingCluster(1, Map.of())) {
+      cluster.runFor(Duration.ofSeconds(3));
+      int metadataLeader = cluster.findLeader(BlockingCluster.SHARD_COUNT).orElseThrow();
+      int receiver = metadataLeader % BlockingCluster.NODE_COUNT + 1;
+      Replica leader = cluster.getReplica(metadataLeader, BlockingCluster.SHARD_COUNT);
+      CompletableFuture<byte[]> response =
+          cluster.send(
+              receiver, REMOVAL.toBuilder().setTtlMs(1000).setConfirmDeletes(true).build());
+      cluster.runUntil(() -> hasTtl(leader.getEvaluator().listSystemValues("")));
+
+      cluster.isolateNode(receiver);
+
+      cluster.runUntil(response::isDone);
+      assertThat(response.exceptionNow())
+          .hasMessageStartingWith("OUTCOME_UNKNOWN: the change may have been applied");
+      assertThat(hasTtl(leader.getState().listSystemValues(""))).isTrue();
+    }
+  }
+
+  private static boolean hasTtl(Map<String, ?> systemValues) {
+    return systemValues.keySet().stream().anyMatch(key -> key.contains("ttl"));
   }
 
   @Test

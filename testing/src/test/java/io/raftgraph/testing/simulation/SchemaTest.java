@@ -238,6 +238,24 @@ final class SchemaTest {
   }
 
   @Test
+  void repeatWithAStaleVersionLeavesARunningChange() {
+    putPayments();
+    ApplySchemaRequest first =
+        ApplySchemaRequest.newBuilder()
+            .setSchema(parseSchema("{'vertices': {'other': {}}}"))
+            .setExpectedVersion(0)
+            .build();
+    cluster.call(first, ApplySchemaResponse.parser());
+    CompletableFuture<byte[]> change = startValidation(TYPED);
+
+    cluster.call(first, ApplySchemaResponse.parser());
+
+    cluster.runUntil(change::isDone);
+    assertThat(change).isCompleted();
+    assertThat(getSchema().getSchema()).isEqualTo(TYPED);
+  }
+
+  @Test
   void expectedVersionPreventsALostUpdate() {
     long version = applySchema(TYPED);
     ApplySchemaRequest.Builder request = ApplySchemaRequest.newBuilder().setSchema(STRICT);
