@@ -44,6 +44,7 @@ import io.raftgraph.engine.stream.subscription.StreamService;
 import io.raftgraph.engine.upgrade.UpgradeService;
 import io.raftgraph.engine.verify.Verification;
 import io.raftgraph.engine.wire.FeatureRange;
+import io.raftgraph.engine.write.ChangeBudget;
 import io.raftgraph.engine.write.MemoryLimit;
 import io.raftgraph.engine.write.Writes;
 import io.raftgraph.graph.schema.CompiledSchema;
@@ -120,6 +121,7 @@ public final class Engine implements AutoCloseable {
     DiskSpace diskSpace = new DiskSpace(node, replicas.getStorage());
     activity = new ActivityService(node);
     MemoryLimit memoryLimit = new MemoryLimit(node);
+    ChangeBudget changeBudget = new ChangeBudget(node);
     List<RetentionService> retentionByLoop =
         RetentionService.install(
             node,
@@ -152,6 +154,7 @@ public final class Engine implements AutoCloseable {
           mirrors,
           getCapacity.apply(loop),
           memoryLimit,
+          changeBudget,
           activity.getLoad(loop));
       EdgeExpiry.install(loop, loopReplicas, clock, controlPlane.getStore(loop), mirrors);
       RestoreStates.install(loop);

@@ -12,7 +12,8 @@ import java.util.function.Consumer;
 
 /**
  * Waits, during one term of leadership, until a shard has saved the mirrors that the other shards
- * hold for it. Concurrent waits share their calls.
+ * hold for it. Concurrent waits share their calls. From feature level 2 on, it calls only the
+ * sources in which {@link OutboxProbes} have found such mirrors.
  */
 public final class InboundFlush {
   /** Outlasts an election. A shard without a majority must not block the others. */
@@ -22,12 +23,26 @@ public final class InboundFlush {
   public static final long BACKLOG_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(6);
 
   /** A call to a shard that has long lacked a leader fails at once. */
-  private static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(50);
+  static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
-  private record Wait(long number, long deadlineNs, Consumer<BitSet> onEnded) {}
+  private static final class Wait {
+    final long number;
+    final long deadlineNs;
+    final Consumer<BitSet> onEnded;
+
+    /** All earlier sources are flushed. */
+    int nextSource;
+
+    Wait(long number, long deadlineNs, Consumer<BitSet> onEnded) {
+      this.number = number;
+      this.deadlineNs = deadlineNs;
+      this.onEnded = onEnded;
+    }
+  }
 
   private final EngineLoop loop;
   private final int shard;
+  private final OutboxProbes probes;
 
   /** By source shard: the last wait that began before an answered call. */
   private final long[] flushedNumbers;
@@ -39,7 +54,8 @@ public final class InboundFlush {
 
   private long lastNumber;
 
-  public InboundFlush(Replica leader) {
+  InboundFlush(Replica leader, OutboxProbes probes) {
+    this.probes = probes;
     loop = leader.getLoop();
     shard = leader.getShard();
 
@@ -53,7 +69,8 @@ public final class InboundFlush {
    * backlog ends at the first check after {@code deadlineNs}. The term may have ended by then.
    */
   public void awaitMirrors(long timeoutNs, long deadlineNs, Consumer<BitSet> onEnded) {
-    Wait wait = new Wait(++lastNumber, deadlineNs, onEnded);
+    lastNumber = probes.addWait(this);
+    Wait wait = new Wait(lastNumber, deadlineNs, onEnded);
     waits.add(wait);
     loop.schedule(flushedNumbers.length == 1 ? 0 : timeoutNs, () -> expireWait(wait));
     for (int source = 0; source < flushedNumbers.length; source++) {
@@ -61,16 +78,35 @@ public final class InboundFlush {
     }
   }
 
-  private void callSource(int source) {
-    long number = lastNumber;
-    if (waits.isEmpty() || callingSources.get(source) || flushedNumbers[source] >= number) {
+  /** The probe began after the wait with {@code number}. */
+  void onSourceProbed(int source, long number, BitSet unsavedTargets) {
+    if (!needsCall(source)) {
       return;
     }
-    callingSources.set(source);
-    sendCall(source, number, false);
+    if (unsavedTargets.get(shard)) {
+      sendCall(source, lastNumber, true);
+    } else {
+      onCallEnded(source, Math.max(number, flushedNumbers[source]));
+    }
+  }
+
+  private boolean needsCall(int source) {
+    return !waits.isEmpty() && !callingSources.get(source) && flushedNumbers[source] < lastNumber;
+  }
+
+  private void callSource(int source) {
+    if (!needsCall(source)) {
+      return;
+    }
+    if (probes.isAvailable()) {
+      probes.probeSource(source);
+    } else {
+      sendCall(source, lastNumber, false);
+    }
   }
 
   private void sendCall(int source, long number, boolean awaitsBacklog) {
+    callingSources.set(source);
     backloggedSources.set(source, awaitsBacklog);
     ShardCall call =
         ShardCall.of(
@@ -91,7 +127,7 @@ public final class InboundFlush {
     callingSources.clear(source);
     backloggedSources.clear(source);
     flushedNumbers[source] = flushedNumber;
-    while (!waits.isEmpty() && findUnflushedSources(waits.getFirst()).isEmpty()) {
+    while (!waits.isEmpty() && isComplete(waits.getFirst())) {
       endWait(waits.getFirst());
     }
     callSource(source);
@@ -109,8 +145,19 @@ public final class InboundFlush {
 
   private void endWait(Wait wait) {
     if (waits.remove(wait)) {
+      if (waits.isEmpty()) {
+        probes.removeFlush(this);
+      }
       wait.onEnded.accept(findUnflushedSources(wait));
     }
+  }
+
+  private boolean isComplete(Wait wait) {
+    while (wait.nextSource < flushedNumbers.length
+        && flushedNumbers[wait.nextSource] >= wait.number) {
+      wait.nextSource++;
+    }
+    return wait.nextSource == flushedNumbers.length;
   }
 
   private BitSet findUnflushedSources(Wait wait) {

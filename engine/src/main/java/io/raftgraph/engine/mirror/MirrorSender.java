@@ -58,6 +58,21 @@ public final class MirrorSender {
     return backlogBytes;
   }
 
+  /** Returns the length of all untrimmed mirrors. */
+  public long getOutboxBytes() {
+    return untrimmedTargets.stream()
+        .mapToObj(state::getLink)
+        .mapToLong(link -> link.getBytesAfter(link.getHead()))
+        .sum();
+  }
+
+  /** Returns the shards that have yet to save a mirror. */
+  BitSet findUnsavedTargets() {
+    BitSet targets = new BitSet();
+    untrimmedTargets.stream().filter(target -> getBacklogBytes(target) > 0).forEach(targets::set);
+    return targets;
+  }
+
   public long getBacklogBytes(int targetShard) {
     return getChannel(targetShard).getBacklogBytes();
   }

@@ -49,8 +49,9 @@ public final class Mirrors {
         (leader, caller, request) -> receivers.get(leader).receiveBatch(caller, request));
     LeaderCalls.register(
         replicas, MessageType.GET_RECEIVED_MIRROR_VERSION, Mirrors::sendReceivedVersion);
-    flushes = new LeaderScope<>(replicas, InboundFlush::new, _ -> {});
-
+    OutboxProbes probes = new OutboxProbes(loop);
+    flushes = new LeaderScope<>(replicas, leader -> new InboundFlush(leader, probes), _ -> {});
+    replicas.registerCallHandler(MessageType.LIST_UNSAVED_OUTBOXES, this::listUnsavedOutboxes);
     replicas.registerCallHandler(MessageType.FLUSH_MIRRORS, this::flushOutbox);
     replicas.registerCallHandler(MessageType.AWAIT_MIRRORS, this::awaitMirrors);
     loop.getEndpoints()
@@ -125,6 +126,19 @@ public final class Mirrors {
           }
         };
     replica.awaitLeaderRead(Waiter.of(answer, caller::redirect));
+  }
+
+  private void listUnsavedOutboxes(Replica replica, Caller caller, WireReader request) {
+    Runnable sendReply =
+        () -> {
+          if (replica.isLeader()) {
+            byte[] targetShardBits = getSender(replica).findUnsavedTargets().toByteArray();
+            caller.reply().writeRaw(targetShardBits);
+          } else {
+            caller.redirect();
+          }
+        };
+    replica.awaitLeaderRead(Waiter.of(sendReply, caller::redirect));
   }
 
   private void flushOutbox(Replica replica, Caller caller, WireReader request) {

@@ -162,6 +162,7 @@ public enum MessageType {
       63, 1, protobuf(CountExpiredRequest.class), protobuf(CountExpiredReply.class)),
   FLUSH_MIRRORS(
       64, 1, fields("targetShard:varint awaitsBacklog:boolean"), fields("isSaved:boolean")),
+  LIST_UNSAVED_OUTBOXES(67, 2, EMPTY, fields("targetShardBits:rest")),
   /** The reply follows the commit. */
   EARLY_ACKNOWLEDGEMENT_NOTICE(65, 1, fields("sourceShard:varint"), EMPTY),
   /** The reply is true if the source has withdrawn its notice, and its outbox is saved. */

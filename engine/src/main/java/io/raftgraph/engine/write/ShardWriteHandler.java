@@ -12,6 +12,7 @@ import io.raftgraph.engine.mirror.Mirrors;
 import io.raftgraph.engine.runtime.Caller;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.shard.LeaderCalls;
+import io.raftgraph.engine.shard.LeaderScope;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.shard.TaskGuard;
@@ -52,6 +53,7 @@ final class ShardWriteHandler {
   private final WriteAdmission admission;
   private final Counter duplicateCounter;
   private final Deletions deletions;
+  private final LeaderScope<ChangeBudget.Account> accounts;
   private final MutationView mutation = new MutationView();
   private final WireReader mutations = new WireReader();
 
@@ -62,7 +64,13 @@ final class ShardWriteHandler {
       Replicas replicas,
       WriteAdmission admission,
       Mirrors mirrors,
-      Deletions deletions) {
+      Deletions deletions,
+      ChangeBudget budget) {
+    accounts =
+        new LeaderScope<>(
+            replicas,
+            leader -> budget.new Account(leader, mirrors.getSender(leader)),
+            ChangeBudget.Account::close);
     this.deletions = deletions;
     this.loop = loop;
     this.clock = clock;
@@ -181,7 +189,7 @@ final class ShardWriteHandler {
 
       window.retainNextOutcome(leader.getEvaluator(), attemptTime);
 
-      outcome = evaluateRequest(leader, header, request);
+      outcome = evaluateRequest(leader, header, summary, request);
     }
     if (outcome == null) {
       requestRetry(
@@ -259,14 +267,23 @@ final class ShardWriteHandler {
                 ErrorCode.FENCED, "a request with this writer_id had a higher writer_epoch"));
   }
 
-  private static @Nullable RequestOutcome evaluateRequest(
-      Replica leader, ShardWriteHeader header, WireReader request) {
+  private @Nullable RequestOutcome evaluateRequest(
+      Replica leader, ShardWriteHeader header, MutationSummary summary, WireReader request) {
+    ChangeBudget.Account account = accounts.get(leader);
     try {
-      return leader.getEvaluator().evaluate(header.identity(), header.origin(), request);
-    } catch (CorruptFileException e) {
+      return leader
+          .getEvaluator()
+          .evaluate(
+              header.identity(),
+              header.origin(),
+              request,
+              stagedBytes -> account.chargeRequest(summary.targetShards(), stagedBytes));
+    } catch (CorruptFileException | RaftGraphException e) {
       throw e;
     } catch (RuntimeException e) {
       throw new RaftGraphException(new TaskGuard(leader, "a write").recordFailure(e));
+    } finally {
+      account.updateCharge();
     }
   }
 }

@@ -69,6 +69,7 @@ public final class Writes {
           IN_FLIGHT_SIZE,
           UNCOMMITTED_SIZE,
           OUTBOX_SIZE,
+          ChangeBudget.LIMIT,
           MemoryLimit.LIMIT);
 
   private Writes() {}
@@ -80,6 +81,7 @@ public final class Writes {
       Mirrors mirrors,
       ClusterCapacity capacity,
       MemoryLimit memoryLimit,
+      ChangeBudget changeBudget,
       RecentLoad load) {
     EntryCompression.loadLibrary();
     long maxOutboxBytes = loop.getSettings().get(OUTBOX_SIZE);
@@ -103,7 +105,8 @@ public final class Writes {
 
     WriteAdmission admission = new WriteAdmission(loop.getSettings(), capacity, deletions);
     ShardWriteHandler writeHandler =
-        new ShardWriteHandler(loop, clock, window, replicas, admission, mirrors, deletions);
+        new ShardWriteHandler(
+            loop, clock, window, replicas, admission, mirrors, deletions, changeBudget);
     new ClaimHandler(
         replicas,
         admission,

@@ -91,6 +91,14 @@ public final class EntryWriter {
     nextSequence = earlierNextSequence;
   }
 
+  /** Replaces a buffer that is more than twice as large as the open entry. */
+  public void trimBuffer() {
+    if (output.array().length > 2L * output.size()) {
+      output = new WireWriter(output.size()).writeRaw(output.array(), 0, output.size());
+    }
+    lastChange.wrap(output);
+  }
+
   /** Closes the entry and returns its payload. */
   public byte[] buildPayload() {
     output.setInt(EntryFormat.CHANGE_COUNT_OFFSET, changeCount());

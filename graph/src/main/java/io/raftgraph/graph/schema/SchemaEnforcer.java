@@ -35,6 +35,13 @@ public final class SchemaEnforcer {
     return rules;
   }
 
+  /** Drops all references to earlier mutations. */
+  public void releaseBuffers() {
+    property.release();
+    vertexLabel.release();
+    setRules(rules);
+  }
+
   public void setRules(ShardSchema newRules) {
     rules = newRules;
     CompiledSchema accepted = rules.state().accepted();

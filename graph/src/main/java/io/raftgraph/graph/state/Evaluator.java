@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,9 @@ public final class Evaluator {
   /** One mutation causes at most four changes, so entries of single writes are never compressed. */
   private static final int MIN_BULK_CHANGES_PER_CALL = 5;
 
+  /** A request is charged after its first mutation, and whenever it has grown by this much. */
+  private static final int CHARGE_STEP_BYTES = 16 << 10;
+
   private static final int MIN_BULK_ENTRY_BYTES = 2 << 10;
 
   /** With fewer changes, an entry's dictionary costs more time than it saves. */
@@ -50,7 +54,6 @@ public final class Evaluator {
   private final Runnable onEntryOpened;
   private final EntryWriter entry = new EntryWriter();
   private final ResultWriter results = new ResultWriter();
-  private final MutationView mutation = new MutationView();
   private final SchemaEnforcer schema = new SchemaEnforcer();
   private final LinkedHashMap<RequestKey, RequestOutcome> pendingOutcomes = new LinkedHashMap<>();
   private final Map<String, SystemValueUpdate> pendingSystemValues = new HashMap<>();
@@ -60,8 +63,16 @@ public final class Evaluator {
   private final PendingGraph graph;
   private final DeletionEvaluator deletions;
   private final RunningDeletions runningDeletions;
-  private final MutationEvaluator mutations;
   private final MirrorEvaluator mirrors;
+  private MutationEvaluator mutations;
+  private MutationView mutation = new MutationView();
+
+  /** The length of the largest array that a call for the open entry has passed. */
+  private int maxInputBytes;
+
+  /** The locks of {@link #mutations}, which replacing it would release. */
+  private int lockCount;
+
   private long loggedTimeMs;
 
   /** The latest time that {@link #advanceOutcomeTime} has logged. */
@@ -83,16 +94,14 @@ public final class Evaluator {
     loggedTimeMs = state.getLoggedTimeMs();
     expiredThroughMs = state.getOutcomesExpiredThroughMs();
     lastSystemValueVersion = state.getLastSystemValueVersion();
-    changes = new PendingChanges(entry, state.getNextSequence());
+    changes = new PendingChanges(entry, state.getNextSequence(), state.getMaxRetainedBytes() / 8);
     versionOffset = Versions.getOffset(epoch);
     rebuildTimes = RebuildTimes.read(state);
     graph = new PendingGraph(state.getGraph(), entry, changes, versionOffset);
     runningDeletions = new RunningDeletions(state, this, graph);
     mirrors = new MirrorEvaluator(state, this, entry, graph, runningDeletions);
     deletions = new DeletionEvaluator(state, this, graph, runningDeletions);
-    mutations =
-        new MutationEvaluator(
-            state, entry, graph, deletions, runningDeletions, results, versionOffset, schema);
+    mutations = createMutationEvaluator();
     SystemValue storedSchema = state.getSystemValue(ShardSchema.KEY);
     if (storedSchema != null) {
       schema.setRules(ShardSchema.decode(storedSchema.bytes()));
@@ -134,6 +143,8 @@ public final class Evaluator {
     byte[] payload = entry.buildPayload();
     changes.onEntryClosed(payload);
     proposedBytes += payload.length;
+    releaseBuffersAbove(Math.max(maxInputBytes, payload.length));
+    maxInputBytes = 0;
     if (!isCompressionEnabled || (!isBulk && entry.changeCount() < MIN_PACKED_CHANGE_COUNT)) {
       return payload;
     }
@@ -151,21 +162,28 @@ public final class Evaluator {
     return evaluate(identity, new Slice(), input);
   }
 
+  /** Evaluates a request that no budget limits. */
+  public @Nullable RequestOutcome evaluate(
+      RequestIdentity identity, Slice origin, WireReader input) {
+    return evaluate(identity, origin, input, _ -> {});
+  }
+
   /**
    * Evaluates the remaining mutations of {@code input} atomically and logs the outcome, also if it
    * is a rejection. The request must have no outcome yet. An exception leaves no effect.
    *
    * @param origin see {@link Origins}; the schema decides how much of it the changes record
+   * @param chargeMemory called as {@link #getPendingBytes} grows, with the request's further bytes.
+   *     It throws to refuse the request
    * @return null if the request must wait for a deletion or a schema change; nothing is logged, and
    *     the request may be retried
    */
   public @Nullable RequestOutcome evaluate(
-      RequestIdentity identity, Slice origin, WireReader input) {
-    openEntry();
-    callCount++;
+      RequestIdentity identity, Slice origin, WireReader input, IntConsumer chargeMemory) {
+    beginCall(input);
     int startSize = entry.size();
     long startSequence = entry.nextSequence();
-    graph.beginRequest();
+    int nextChargeBytes = 0;
     int mutationIndex = 0;
     results.begin();
     Attribution attribution = schema.getRules().state().accepted().getAttribution();
@@ -180,6 +198,10 @@ public final class Evaluator {
         int byteCount = entry.size() - startSize + deletions.getStagedBytes();
         if (byteCount > Limits.MAX_CHANGE_BYTES_PER_SHARD) {
           throw new RejectedException(Rejection.CHANGES_TOO_LARGE);
+        }
+        if (byteCount >= nextChargeBytes) {
+          nextChargeBytes = byteCount + CHARGE_STEP_BYTES;
+          chargeMemory.accept(deletions.getStagedBytes());
         }
       }
       deletions.startStaged(identity);
@@ -197,7 +219,7 @@ public final class Evaluator {
       rollBack(startSize, startSequence);
       throw e;
     } finally {
-      graph.clearOrigin();
+      endCall();
     }
     RequestOutcome outcome = new RequestOutcome(identity, Slice.of(results.toByteArray()));
     logOutcome(outcome);
@@ -271,8 +293,7 @@ public final class Evaluator {
    */
   public List<Slice> deleteEdgesAtVersions(Slice origin, WireReader input) {
     List<Slice> lockedEdges = new ArrayList<>();
-    openEntry();
-    callCount++;
+    beginCall(input);
     int startSize = entry.size();
     long startSequence = entry.nextSequence();
     graph.origin.wrap(origin);
@@ -283,18 +304,20 @@ public final class Evaluator {
         }
         mutations.deleteEdgeAtVersion(mutation.decode(input), lockedEdges);
       }
+      lockCount += lockedEdges.size();
       return lockedEdges;
     } catch (RuntimeException e) {
       rollBack(startSize, startSequence);
-      unlockEdges(lockedEdges);
+      mutations.unlockEdges(lockedEdges);
       throw e;
     } finally {
-      graph.clearOrigin();
+      endCall();
     }
   }
 
   /** Releases a result of {@link #deleteEdgesAtVersions}. */
   public void unlockEdges(List<Slice> lockedEdges) {
+    lockCount -= lockedEdges.size();
     mutations.unlockEdges(lockedEdges);
   }
 
@@ -318,10 +341,11 @@ public final class Evaluator {
 
   /** Logs the last step of the {@link Deletion} under {@code key}, whose edges are all deleted. */
   public void finishDeletion(String key) {
+    graph.beginRequest();
     try {
       deletions.finishDeletion(key);
     } finally {
-      graph.clearOrigin();
+      endCall();
     }
   }
 
@@ -337,12 +361,11 @@ public final class Evaluator {
    * @throws io.raftgraph.protocol.RaftGraphException if the sender's shard has since been rebuilt
    */
   public boolean acceptMirrors(MirrorBatchHeader header, WireReader input) {
-    openEntry();
-    callCount++;
+    beginCall(input);
     try {
       return mirrors.acceptBatch(header, input);
     } finally {
-      graph.clearOrigin();
+      endCall();
     }
   }
 
@@ -426,6 +449,7 @@ public final class Evaluator {
   void onEntryApplied(int payloadLength) {
     proposedBytes -= payloadLength;
     changes.onEntryApplied(state.getNextSequence());
+    releaseBuffersAbove(payloadLength);
   }
 
   void onOutcomeApplied() {
@@ -436,6 +460,37 @@ public final class Evaluator {
     SystemValueUpdate pending = pendingSystemValues.get(update.key());
     if (pending != null && pending.version() == update.version()) {
       pendingSystemValues.remove(update.key());
+    }
+  }
+
+  private MutationEvaluator createMutationEvaluator() {
+    return new MutationEvaluator(
+        state, entry, graph, deletions, runningDeletions, results, versionOffset, schema);
+  }
+
+  private void beginCall(WireReader input) {
+    openEntry();
+    callCount++;
+    maxInputBytes = Math.max(maxInputBytes, input.array().length);
+    graph.beginRequest();
+  }
+
+  /** A request that was rolled back has left a buffer that exceeds the open entry. */
+  private void endCall() {
+    graph.clearOrigin();
+    graph.releaseElements();
+    releaseBuffersAbove(Math.max(graph.readBytes, entry.array().length / 2 - entry.size()));
+  }
+
+  /** Replaces the reusable cursors if they have handled {@code byteCount} and that is too much. */
+  private void releaseBuffersAbove(long byteCount) {
+    if (byteCount > state.getMaxRetainedBytes()) {
+      entry.trimBuffer();
+      graph.releaseBuffers();
+      mirrors.releaseBuffers();
+      schema.releaseBuffers();
+      mutation = new MutationView();
+      mutations = lockCount == 0 ? createMutationEvaluator() : mutations;
     }
   }
 

@@ -25,8 +25,8 @@ final class MirrorEvaluator {
   /** The source shards whose halves may disagree with those of this shard. */
   private final BitSet divergedSources = new BitSet();
 
-  private final ChangeView mirror = new ChangeView();
   private final Slice encodedMirror = new Slice();
+  private ChangeView mirror = new ChangeView();
 
   MirrorEvaluator(
       ShardState state,
@@ -47,6 +47,12 @@ final class MirrorEvaluator {
         divergedSources.set(shard, link.isDiverged());
       }
     }
+  }
+
+  /** Drops all references to earlier batches. */
+  void releaseBuffers() {
+    encodedMirror.release();
+    mirror = new ChangeView();
   }
 
   long getReceivedVersion(int sourceShard) {

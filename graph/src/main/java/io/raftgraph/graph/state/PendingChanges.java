@@ -23,7 +23,6 @@ final class PendingChanges {
   static final long UNINDEXED = 0;
 
   private static final int MIN_CAPACITY = 16;
-  private static final int MAX_IDLE_CAPACITY = 1 << 15;
 
   /** A ring that is mostly empty for this many entries is halved, so that it stays in the cache. */
   private static final int SHRINK_ENTRY_COUNT = 256;
@@ -42,6 +41,7 @@ final class PendingChanges {
   private static final int SLOT_LONGS = 6;
 
   private final EntryWriter openEntry;
+  private final int maxIdleCapacity;
   private final Slice encoded = new Slice();
   private int capacity = MIN_CAPACITY;
   private long[] slots = new long[MIN_CAPACITY * SLOT_LONGS];
@@ -56,7 +56,8 @@ final class PendingChanges {
   private long nextSequence;
   private int sparseEntryCount;
 
-  PendingChanges(EntryWriter openEntry, long nextSequence) {
+  PendingChanges(EntryWriter openEntry, long nextSequence, int maxIdleCapacity) {
+    this.maxIdleCapacity = maxIdleCapacity;
     this.openEntry = openEntry;
     this.firstSequence = nextSequence;
     this.firstOpenSequence = nextSequence;
@@ -150,6 +151,11 @@ final class PendingChanges {
     resize(capacity);
   }
 
+  /** Drops the reference to the entry of the last {@link #getChange}. */
+  void releaseBuffers() {
+    encoded.release();
+  }
+
   boolean isPending(long sequence) {
     return sequence >= firstSequence;
   }
@@ -168,7 +174,7 @@ final class PendingChanges {
       payloads[getIndex(firstSequence)] = null;
       firstSequence = endSequence;
     }
-    if (firstSequence == nextSequence && capacity > MAX_IDLE_CAPACITY) {
+    if (firstSequence == nextSequence && capacity > maxIdleCapacity) {
       resize(MIN_CAPACITY);
     } else if (sparseEntryCount >= SHRINK_ENTRY_COUNT && capacity > MIN_CAPACITY) {
       resize(capacity / 2);

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The graph as it will be once a leader's pending changes are applied. */
 final class PendingGraph {
-  /** The result of a look-up, valid until the next look-up of the same kind of element. */
+  /** The result of a look-up, valid until its thread's next look-up of that kind of element. */
   final class Element implements SizedPropertySource {
     final Slice properties = new Slice();
     long version;
@@ -62,6 +62,13 @@ final class PendingGraph {
         PropertySource properties);
   }
 
+  /** Per thread and not per shard, because their buffers grow to the largest element they pass. */
+  record Cursors(VertexCursor vertices, EdgeCursor edges, EdgeCursor replacedEdge) {}
+
+  static final ThreadLocal<Cursors> CURSORS =
+      ThreadLocal.withInitial(
+          () -> new Cursors(new VertexCursor(), new EdgeCursor(), new EdgeCursor()));
+
   /** Listing and opening an edge list takes about as long as merging this many property bytes. */
   private static final int LIST_BYTES = 512;
 
@@ -85,14 +92,12 @@ final class PendingGraph {
   private final GraphStore applied;
   private final EntryWriter entry;
   private final PendingChanges changes;
-  private final VertexCursor vertices = new VertexCursor();
-  private final EdgeCursor edges = new EdgeCursor();
   private final Element foundVertex = new Element();
   private final Element foundEdge = new Element();
-  private final ChangeView pending = new ChangeView();
-  private final ChangeView ownerChange = new ChangeView();
-  private final EdgeCursor replacedEdge = new EdgeCursor();
-  private final ChangeView vertexChange = new ChangeView();
+  private final long versionOffset;
+  private ChangeView pending = new ChangeView();
+  private ChangeView ownerChange = new ChangeView();
+  private ChangeView vertexChange = new ChangeView();
   private final Slice noProperties = new Slice();
 
   /** Whether the last {@link #findEdge} saw an applied edge of its owner. */
@@ -107,10 +112,25 @@ final class PendingGraph {
   private long lastVertexDeleteSequence;
 
   PendingGraph(GraphStore applied, EntryWriter entry, PendingChanges changes, long versionOffset) {
-    vertexChange.vertexVersionOffset = versionOffset;
+    this.versionOffset = versionOffset;
     this.applied = applied;
     this.entry = entry;
     this.changes = changes;
+  }
+
+  /** Drops all references to earlier input and look-ups. */
+  void releaseBuffers() {
+    changes.releaseBuffers();
+    releaseElements();
+    pending = new ChangeView();
+    ownerChange = new ChangeView();
+    vertexChange = new ChangeView();
+  }
+
+  /** Invalidates the results of all look-ups. */
+  void releaseElements() {
+    foundVertex.properties.release();
+    foundEdge.properties.release();
   }
 
   void beginRequest() {
@@ -143,6 +163,7 @@ final class PendingGraph {
     if (findPendingVertex(vertex)) {
       return pending.isPut() ? foundVertex.set(pending.getVertexVersion(), 0, pending.after) : null;
     }
+    VertexCursor vertices = CURSORS.get().vertices;
     return vertices.find(applied, vertex)
         ? foundVertex.set(vertices.version(), 0, vertices.properties())
         : null;
@@ -156,6 +177,7 @@ final class PendingGraph {
           ? foundEdge.set(pending.edgeVersion, pending.timestampMs, pending.after)
           : null;
     }
+    EdgeCursor edges = CURSORS.get().edges;
     boolean exists = edges.find(applied, owner, direction, label, neighbor, key);
     hasOwnerAppliedEdge = edges.degree() > 0;
     return exists ? foundEdge.set(edges.version(), edges.timestampMs(), edges.properties()) : null;
@@ -209,6 +231,7 @@ final class PendingGraph {
    */
   void addPendingOutEdges(Slice source, Slice label, long fromMs, WindowTotal total) {
     ChangeView change = ownerChange;
+    EdgeCursor replacedEdge = CURSORS.get().replacedEdge;
     for (long sequence = changes.findNewestOfOwner(hashVertex(source));
         sequence != PendingChanges.NONE;
         sequence = changes.findOlderOfOwner(sequence)) {
@@ -268,6 +291,7 @@ final class PendingGraph {
   long appendVertexChange(
       Slice vertex, @Nullable Element before, @Nullable Slice after, Cause cause) {
     vertexChange.operation = after == null ? Operation.DELETE_VERTEX : Operation.PUT_VERTEX;
+    vertexChange.vertexVersionOffset = versionOffset;
     vertexChange.source.wrap(vertex);
     vertexChange.origin.wrap(origin);
     setImages(vertexChange, before, after, cause);

@@ -44,6 +44,9 @@ public final class ShardState implements AutoCloseable {
   /** Covers both sections of {@link FrozenState}. */
   private static final int FORMAT_VERSION = 1;
 
+  /** Divided by the number of shards, all of which one node may hold. */
+  private static final int MAX_RETAINED_BYTES_PER_NODE = 16 << 20;
+
   /** Observes the outbox. Called in the middle of an entry, so it must not read the state. */
   @FunctionalInterface
   public interface OutboxListener {
@@ -58,9 +61,9 @@ public final class ShardState implements AutoCloseable {
   private final MirrorLinks links;
   private final List<SystemValueListener> listeners = new ArrayList<>();
   private final ArrayDeque<SystemValueUpdate> unreportedUpdates = new ArrayDeque<>();
-  private final EntryReader entry = new EntryReader();
-  private final EntryDecoder records = new EntryDecoder();
-  private final WireReader body = new WireReader();
+  private EntryReader entry = new EntryReader();
+  private EntryDecoder records = new EntryDecoder();
+  private WireReader body = new WireReader();
   private @Nullable BitSet pendingRetiredIds;
   private @Nullable Evaluator evaluator;
   private @Nullable OutboxListener outboxListener;
@@ -122,9 +125,15 @@ public final class ShardState implements AutoCloseable {
     links.finishEntry(payload);
     nextSequence = entry.nextSequence();
     compressionSavingBytes += plainLength - payload.length;
-    bulkBytes += EntryCompression.getBulkLength(Slice.of(payload));
+    int bulkLength = EntryCompression.getBulkLength(Slice.of(payload));
+    bulkBytes += bulkLength;
     if (evaluator != null) {
       evaluator.onEntryApplied(plainLength);
+    }
+    // A bulk entry is decompressed into a buffer that may be larger than the entry.
+    if (plainLength > getMaxRetainedBytes() || bulkLength > 0) {
+      graph.applyQueue();
+      releaseBuffers();
     }
     reportSystemValues(index);
   }
@@ -159,7 +168,22 @@ public final class ShardState implements AutoCloseable {
         applyHiddenRecord(effect.kind(), effect.body(), effect.loggedTimeMs());
       }
     }
+    releaseBuffers();
     reportSystemValues(lastIndex);
+  }
+
+  /**
+   * Returns the size of the largest buffer that a reusable cursor of this replica may keep between
+   * two operations. After a larger operation, its owner replaces the cursor.
+   */
+  int getMaxRetainedBytes() {
+    return Math.clamp(MAX_RETAINED_BYTES_PER_NODE / shardCount, 8 << 10, 256 << 10);
+  }
+
+  private void releaseBuffers() {
+    entry = new EntryReader();
+    records = new EntryDecoder();
+    body = new WireReader();
   }
 
   /**

@@ -14,11 +14,13 @@ import java.util.List;
 
 /** Evaluates the {@code if_within} of a put against the applied and the pending edges. */
 final class WindowLimitChecker {
+  /** Per thread and not per shard, because its buffers grow to the largest edge that it passes. */
+  private static final ThreadLocal<WindowTotal> TOTALS = ThreadLocal.withInitial(WindowTotal::new);
+
   private final GraphStore applied;
   private final PendingGraph graph;
   private final DeletionEvaluator deletions;
   private final PropertyReader properties = new PropertyReader();
-  private final WindowTotal total = new WindowTotal();
   private Slice lastEncodedLimits = new Slice();
   private List<WindowLimit> lastLimits = List.of();
 
@@ -42,6 +44,7 @@ final class WindowLimitChecker {
       lastLimits = put.parseWindowLimits();
       lastEncodedLimits = put.windowLimits.copy();
     }
+    WindowTotal total = TOTALS.get();
     for (int index = 0; index < lastLimits.size(); index++) {
       WindowLimit limit = lastLimits.get(index);
       long lengthMs = limit.getWindowMs() - 1;
@@ -54,7 +57,7 @@ final class WindowLimitChecker {
             Rejection.WINDOW_NOT_NUMERIC,
             ": this edge has no property with the name in if_within[" + index + "].property");
       }
-      loadTotal(put, fromMs, limit.hasMaxSum() ? List.of(property) : List.of());
+      loadTotal(total, put, fromMs, limit.hasMaxSum() ? List.of(property) : List.of());
       if (limit.hasMaxCount() && total.getEdgeCount() > limit.getMaxCount()) {
         throw createRefusal(index, "max_count");
       }
@@ -67,7 +70,8 @@ final class WindowLimitChecker {
     }
   }
 
-  private void loadTotal(MutationView put, long fromMs, List<Slice> propertyNames) {
+  private void loadTotal(
+      WindowTotal total, MutationView put, long fromMs, List<Slice> propertyNames) {
     graph.readBytes +=
         switch (total.loadWindow(applied, put.vertex, put.label, fromMs, propertyNames)) {
           case LOADED -> total.getReadBytes();

@@ -31,7 +31,7 @@ final class DeletedRanges {
       first = otherFirst.compare(first, labels) < 0 ? otherFirst : first;
       last = otherLast.compare(last, labels) > 0 ? otherLast : last;
     }
-    ranges.firstPositions.insertEntry(index + 1, first, 0);
+    ranges.firstPositions.insertEntry(index + 1, first);
     ranges.lastPositions.add(index + 1, last);
     return last;
   }

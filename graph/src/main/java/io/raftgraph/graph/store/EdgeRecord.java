@@ -4,6 +4,7 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.Arrays;
+import org.agrona.UnsafeApi;
 
 /**
  * A flyweight over one stored edge half, which has the same bytes in a delta and in a snapshot:
@@ -138,6 +139,16 @@ final class EdgeRecord {
     }
     System.arraycopy(source.array, source.identityOffset, array, 0, end);
     timestampMs = source.timestampMs;
+  }
+
+  /** Like {@link #setSortKey}, for an identity that is a string of {@link OffHeapArena}. */
+  void loadSortKey(long newTimestampMs, long identity) {
+    end = UnsafeApi.getInt(identity);
+    if (end > array.length) {
+      array = new byte[2 * end];
+    }
+    OffHeapArena.copyToHeap(identity + Integer.BYTES, array, end);
+    timestampMs = newTimestampMs;
   }
 
   /** Orders by descending timestamp, then neighbor label, neighbor key and edge key. */

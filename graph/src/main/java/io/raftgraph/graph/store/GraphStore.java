@@ -187,6 +187,7 @@ public final class GraphStore extends GraphView implements AutoCloseable {
           drainQueue();
           MutationApplier.applyMutations(
               this, mutations.batch().output.array(), mutations.offset(), mutations.length());
+          deltas[0].records.releaseLargeBuffer();
         });
     return true;
   }
@@ -291,6 +292,7 @@ public final class GraphStore extends GraphView implements AutoCloseable {
       locationCache = new ListLocationCache(snapshot.getSizeBytes(), true);
     }
     queue.applyMutations();
+    deltas[0].records.releaseLargeBuffer();
   }
 
   @Override

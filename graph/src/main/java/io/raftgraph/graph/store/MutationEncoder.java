@@ -26,7 +26,7 @@ abstract sealed class MutationEncoder implements GraphMutations
   final SymbolTable labels;
   final SymbolTable propertyPrefixes;
 
-  private final Slice neighborLabel = new Slice();
+  final Slice neighborLabel = new Slice();
   private int idOffset;
   private int bodyOffset;
 

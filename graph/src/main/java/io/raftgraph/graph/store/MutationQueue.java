@@ -63,6 +63,7 @@ final class MutationQueue extends MutationEncoder {
     if (array.length > 2 * MAX_BYTES) {
       output = new WireWriter();
     }
+    neighborLabel.release();
     MutationApplier.applyMutations(store, array, 0, length);
   }
 }

@@ -5,14 +5,13 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * A sorted array that maps positions to long values. A search reads only one array of timestamps
- * and identity prefixes, unless two positions agree in both.
+ * A sorted array of positions. A search reads only one array of timestamps and identity prefixes,
+ * unless two positions agree in both.
  */
 final class PositionArray {
   private static final int TIMESTAMP = 0;
   private static final int PREFIX = 1;
-  private static final int VALUE = 2;
-  private static final int ENTRY_LONGS = 3;
+  private static final int ENTRY_LONGS = 2;
 
   /** A prefix is a one-byte label symbol followed by this many bytes of the neighbor's key. */
   private static final int KEY_PREFIX_BYTES = 7;
@@ -22,10 +21,6 @@ final class PositionArray {
 
   int size() {
     return positions.size();
-  }
-
-  long getValue(int index) {
-    return entries[index * ENTRY_LONGS + VALUE];
   }
 
   EdgeRecord getPosition(int index) {
@@ -49,7 +44,7 @@ final class PositionArray {
   }
 
   /** Keeps a reference to {@code position}. */
-  void insertEntry(int index, EdgeRecord position, long value) {
+  void insertEntry(int index, EdgeRecord position) {
     int usedLongs = size() * ENTRY_LONGS;
     if (usedLongs == entries.length) {
       entries = Arrays.copyOf(entries, 2 * usedLongs);
@@ -58,7 +53,6 @@ final class PositionArray {
     System.arraycopy(entries, offset, entries, offset + ENTRY_LONGS, usedLongs - offset);
     entries[offset + TIMESTAMP] = position.timestampMs;
     entries[offset + PREFIX] = computePrefix(position);
-    entries[offset + VALUE] = value;
     positions.add(index, position);
   }
 
@@ -68,29 +62,25 @@ final class PositionArray {
     System.arraycopy(entries, offset + ENTRY_LONGS, entries, offset, size() * ENTRY_LONGS - offset);
   }
 
-  PositionArray removeUpperHalf() {
-    PositionArray upper = new PositionArray();
-    List<EdgeRecord> moved = positions.subList(size() / 2, size());
-    upper.entries = Arrays.copyOfRange(entries, size() / 2 * ENTRY_LONGS, size() * ENTRY_LONGS);
-    upper.positions.addAll(moved);
-    moved.clear();
-    return upper;
+  private int compareEntry(int index, EdgeRecord position, long prefix, SymbolTable labels) {
+    int offset = index * ENTRY_LONGS;
+    int order =
+        compareHeads(
+            entries[offset + TIMESTAMP], entries[offset + PREFIX], position.timestampMs, prefix);
+    return order != 0 ? order : positions.get(index).compare(position, labels);
   }
 
-  private int compareEntry(int index, EdgeRecord position, long prefix, SymbolTable labels) {
-    long timestampMs = entries[index * ENTRY_LONGS + TIMESTAMP];
-    if (timestampMs != position.timestampMs) {
-      return Long.compare(position.timestampMs, timestampMs);
+  /** Orders two positions by their timestamps and prefixes; 0 if those do not decide. */
+  static int compareHeads(long timestampMs, long prefix, long otherTimestampMs, long otherPrefix) {
+    if (timestampMs != otherTimestampMs) {
+      return Long.compare(otherTimestampMs, timestampMs);
     }
-    long entryPrefix = entries[index * ENTRY_LONGS + PREFIX];
-    boolean hasSameLabel = (entryPrefix ^ prefix) >>> (KEY_PREFIX_BYTES * Byte.SIZE) == 0;
-    return hasSameLabel && entryPrefix != prefix
-        ? Long.compare(entryPrefix, prefix)
-        : positions.get(index).compare(position, labels);
+    boolean hasSameLabel = (prefix ^ otherPrefix) >>> (KEY_PREFIX_BYTES * Byte.SIZE) == 0;
+    return hasSameLabel ? Long.compare(prefix, otherPrefix) : 0;
   }
 
   /** Returns -1, which decides no comparison, unless the label has a one-byte dictionary symbol. */
-  private static long computePrefix(EdgeRecord position) {
+  static long computePrefix(EdgeRecord position) {
     byte[] array = position.array;
     int offset = position.identityOffset;
     if (offset == position.end || array[offset] < 0 || SymbolTable.isInline(array, offset)) {

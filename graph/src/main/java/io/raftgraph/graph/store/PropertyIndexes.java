@@ -26,7 +26,6 @@ public final class PropertyIndexes {
   private static final int ROW_COST_BYTES = 64;
 
   private final GraphStore store;
-  private final VertexCursor cursor = new VertexCursor();
   private final PropertyReader value = new PropertyReader();
   private final WireWriter oldKeyBuffer = new WireWriter(0);
   private final WireWriter newKeyBuffer = new WireWriter(0);
@@ -204,9 +203,11 @@ public final class PropertyIndexes {
         index.addEntry(newKey, vertexHash);
       }
     }
+    releaseRow();
   }
 
   private int addRows(int startHash, int maxCostBytes) {
+    VertexCursor cursor = new VertexCursor();
     cursor.openScanAtHash(store, startHash);
     int costBytes = 0;
     long endHash = PropertyIndex.COMPLETE_HASH_LIMIT;
@@ -215,16 +216,24 @@ public final class PropertyIndexes {
         endHash = cursor.getScanHash();
         break;
       }
-      costBytes += ROW_COST_BYTES + addCurrentRow();
+      costBytes += ROW_COST_BYTES + addCurrentRow(cursor);
     }
+    releaseRow();
     for (PropertyIndex index : streamIndexes().filter(PropertyIndex::isBuilding).toList()) {
       index.builtHashLimit = Math.max(index.builtHashLimit, endHash);
     }
     return costBytes;
   }
 
+  /** A row can have a megabyte, which a store must not retain. */
+  private void releaseRow() {
+    value.release();
+    oldProperties.release();
+    changedLabel.release();
+  }
+
   /** Returns the cost in bytes. */
-  private int addCurrentRow() {
+  private int addCurrentRow(VertexCursor cursor) {
     List<PropertyIndex> indexes = indexesByLabel.get(cursor.label());
     if (indexes == null) {
       return 0;

@@ -24,6 +24,15 @@ public final class PropertyReader {
     return this;
   }
 
+  /** Drops all references to the arrays that this reader has read. */
+  public void release() {
+    map.release();
+    encoded.release();
+    name.release();
+    bytesValue.release();
+    entries.wrap(map.array(), 0, 0);
+  }
+
   public boolean next() {
     if (!entries.hasRemaining()) {
       return false;

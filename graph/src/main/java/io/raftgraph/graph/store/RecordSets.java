@@ -3,8 +3,6 @@ package io.raftgraph.graph.store;
 import static io.raftgraph.graph.store.OffHeapArena.NULL;
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayList;
-import java.util.List;
 import org.agrona.UnsafeApi;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
@@ -36,13 +34,14 @@ final class RecordSets {
 
   private final @Nullable OffHeapHashTable identityIndex;
 
-  private final List<BlockTree> trees = new ArrayList<>();
+  /** The addresses of the {@link BlockTree}s. */
+  private final LongArrayList trees = new LongArrayList();
 
   /** By tree: an upper bound of the timestamps of its keys. A newer position needs no search. */
   private final LongArrayList maxKeyTimestamps = new LongArrayList();
 
-  private final DeltaRecordReader mutationReader = new DeltaRecordReader();
   private final LongArrayList identityKeys = new LongArrayList();
+  private DeltaRecordReader mutationReader = new DeltaRecordReader();
 
   RecordSets(OffHeapArena arena, NodeArena nodes, @Nullable OffHeapHashTable identityIndex) {
     this.arena = arena;
@@ -75,7 +74,7 @@ final class RecordSets {
         || position.timestampMs > maxKeyTimestamps.getLong(getTreeIndex(set))) {
       return set;
     }
-    long block = getTree(set).findFloor(position, labels);
+    long block = BlockTree.findFloor(getTree(set), position, labels);
     return block == NULL ? set : block;
   }
 
@@ -189,11 +188,18 @@ final class RecordSets {
       identityIndex.remove(getIdentityKey(set, record.hashIdentity()), RecordBlocks.getId(block));
     }
     if (block != set && RecordBlocks.getSize(block) == 0) {
-      getTree(set).removeFloor(record, labels);
+      BlockTree.removeFloor(arena, getTree(set), record, labels);
       RecordBlocks.setNext(findBlock(set, record, labels), RecordBlocks.getNext(block));
       RecordBlocks.recycleBuffer(arena, block);
     }
     return record;
+  }
+
+  /** Drops the copy of a record that exceeds a block, which invalidates earlier results. */
+  void releaseLargeBuffer() {
+    if (mutationReader.record.array.length > 4 * MAX_BLOCK_BYTES) {
+      mutationReader = new DeltaRecordReader();
+    }
   }
 
   private static boolean precedesAll(long set, EdgeRecord position) {
@@ -275,7 +281,7 @@ final class RecordSets {
     RecordBlocks.setIds(block, blockId, RecordBlocks.getTreeNumber(previous));
     RecordBlocks.setNext(block, RecordBlocks.getNext(previous));
     RecordBlocks.setNext(previous, block);
-    getTree(block).addBlock(lowerBound, block, labels);
+    BlockTree.addBlock(arena, getTree(block), lowerBound, block, labels);
     int treeIndex = getTreeIndex(block);
     maxKeyTimestamps.setLong(
         treeIndex, Math.max(maxKeyTimestamps.getLong(treeIndex), lowerBound.timestampMs));
@@ -287,7 +293,7 @@ final class RecordSets {
   }
 
   private void createTree(long set, CacheLineLoader loader) {
-    trees.add(new BlockTree());
+    trees.addLong(BlockTree.createTree(arena));
     maxKeyTimestamps.addLong(Long.MIN_VALUE);
     RecordBlocks.setIds(set, allocateDescriptor(), trees.size());
     indexBlock(set, NO_BLOCK_ID, loader);
@@ -324,8 +330,8 @@ final class RecordSets {
     return RecordBlocks.getTreeNumber(set) != 0;
   }
 
-  private BlockTree getTree(long block) {
-    return trees.get(getTreeIndex(block));
+  private long getTree(long block) {
+    return trees.getLong(getTreeIndex(block));
   }
 
   private static int getTreeIndex(long block) {

@@ -53,6 +53,11 @@ public final class Slice implements Comparable<Slice> {
     return wrap(writer.array(), 0, writer.size());
   }
 
+  /** Makes this view empty, so that it no longer retains its array. */
+  public void release() {
+    wrap(EMPTY);
+  }
+
   public byte[] array() {
     return array;
   }

@@ -29,22 +29,19 @@ final class SummaryTree {
 
   private final GraphStore store;
   private final EdgeSummarizer summarizer;
-  private final EdgeCursor cursor;
 
-  /** {@code cursor} and {@code summarizer} are shared by the trees of {@code store}. */
+  /** {@code summarizer} is shared by the trees of {@code store}. */
   SummaryTree(
       GraphStore store,
       Slice vertex,
       EdgeDirection direction,
       Slice label,
-      EdgeSummarizer summarizer,
-      EdgeCursor cursor) {
+      EdgeSummarizer summarizer) {
     this.store = store;
     this.vertex = vertex;
     this.direction = direction;
     this.label = label;
     this.summarizer = summarizer;
-    this.cursor = cursor;
   }
 
   /** Returns the number of edges before the tail. */
@@ -81,7 +78,7 @@ final class SummaryTree {
       node.edgeCount++;
       node.newestTimestampMs = Math.max(node.newestTimestampMs, edge.timestampMs);
       if (node.isLeaf()) {
-        node.weight += getWeight(edge.end - propertiesOffset);
+        node.weight += getWeight(edge, edge.end - propertiesOffset);
         if (node.weight >= 2 * LEAF_WEIGHT) {
           markStale(edge);
         }
@@ -99,8 +96,13 @@ final class SummaryTree {
     return null;
   }
 
-  private static int getWeight(int propertyBytes) {
-    return 1 + propertyBytes / PROPERTY_BYTES_PER_WEIGHT;
+  /** A leaf holds a key on the heap, so long keys make it cover more properties. */
+  private static int getWeight(EdgeRecord edge, int propertyBytes) {
+    if (propertyBytes < PROPERTY_BYTES_PER_WEIGHT) {
+      return 1;
+    }
+    int keyBytes = edge.versionOffset() - edge.identityOffset;
+    return 1 + propertyBytes / Math.max(PROPERTY_BYTES_PER_WEIGHT, 2 * keyBytes);
   }
 
   /** Replaces the stale nodes, and covers further edges of the tail up to {@code tailWeight}. */
@@ -179,9 +181,10 @@ final class SummaryTree {
     long newestTimestampMs = 0;
     int edgeCount = 0;
     int weight = 0;
+    EdgeCursor cursor = WindowSummaries.CURSORS.get();
     cursor.openAfter(store, vertex, direction, label, after);
     while (cursor.next()) {
-      int edgeWeight = getWeight(cursor.getStoredPropertyBytes());
+      int edgeWeight = getWeight(cursor.getRecord(), cursor.getStoredPropertyBytes());
       if (last == null || cursor.getRecord().compare(last, store.labels) > 0) {
         if (tailWeight <= 0) {
           break;

@@ -1,21 +1,20 @@
 package io.raftgraph.graph.store;
 
 import java.io.IOException;
-import org.agrona.collections.IntArrayList;
-import org.agrona.collections.LongArrayList;
 
 /** Collects the vertices of a new snapshot in scan order, and writes their {@link VertexTable}. */
 final class VertexTableWriter {
-  private final IntArrayList hashes = new IntArrayList();
-  private final LongArrayList headerOffsets = new LongArrayList();
+  private final NativeArray hashes = new NativeArray();
+  private final NativeArray headerOffsets = new NativeArray();
+  private int vertexCount;
 
   void addVertex(int hash, long headerOffset) {
-    hashes.addInt(hash);
-    headerOffsets.addLong(headerOffset);
+    hashes.setInt(vertexCount, hash);
+    headerOffsets.setLong(vertexCount++, headerOffset);
   }
 
   int getHomeSlotCount() {
-    return hashes.size() + hashes.size() / 3;
+    return vertexCount + vertexCount / 3;
   }
 
   /** Writes the table, and returns its number of slots. */
@@ -23,7 +22,7 @@ final class VertexTableWriter {
     int homeSlotCount = getHomeSlotCount();
     int slotBytes = VertexTable.getSlotBytes(/* hasFixedWidth= */ false, output.getPosition());
     int slotCount = 0;
-    for (int index = 0; index < hashes.size(); slotCount++) {
+    for (int index = 0; index < vertexCount; slotCount++) {
       int slotEnd = output.buffer.size() + slotBytes;
       if (slotCount < VertexTable.getHomeSlot(hashes.getInt(index), homeSlotCount)) {
         output.buffer.writeInt(VertexTable.EMPTY_HASH).writeLong(0);

@@ -21,10 +21,12 @@ public final class WindowSummaries {
   /** One of this many changes checks whether its list has become long. A prime avoids aliasing. */
   private static final int SAMPLING_INTERVAL = 127;
 
+  /** Per thread and not per store, because a cursor's buffers grow to the largest edge. */
+  static final ThreadLocal<EdgeCursor> CURSORS = ThreadLocal.withInitial(EdgeCursor::new);
+
   private final GraphStore store;
   private final Int2ObjectHashMap<List<SummaryTree>> treesByVertexHash = new Int2ObjectHashMap<>();
   private final List<SummaryTree> changedTrees = new ArrayList<>();
-  private final EdgeCursor cursor = new EdgeCursor();
   private final Slice changedLabel = new Slice();
   private Map<Slice, EdgeSummarizer> summarizersByLabel = Map.of();
   private int unsampledCount;
@@ -65,7 +67,7 @@ public final class WindowSummaries {
   public boolean extendSummaries(Slice vertex, EdgeDirection direction, Slice label) {
     // Applying the queue uses the cursor too, so it cannot be left to opening the list.
     store.applyQueue();
-    long degree = cursor.open(store, vertex, direction, label).degree();
+    long degree = CURSORS.get().open(store, vertex, direction, label).degree();
     SummaryTree tree = findTree(vertex, direction, label);
     if (degree <= MAX_SCANNED_EDGE_COUNT
         || !summarizersByLabel.containsKey(label)
@@ -151,7 +153,7 @@ public final class WindowSummaries {
   void refreshTrees() {
     for (int index = 0; index < changedTrees.size(); index++) {
       SummaryTree tree = changedTrees.get(index);
-      long degree = cursor.open(store, tree.vertex, tree.direction, tree.label).degree();
+      long degree = CURSORS.get().open(store, tree.vertex, tree.direction, tree.label).degree();
       if (degree <= MAX_SCANNED_EDGE_COUNT) {
         removeTree(tree);
         continue;
@@ -170,7 +172,7 @@ public final class WindowSummaries {
     SummaryTree tree = findTree(vertex, direction, label);
     EdgeSummarizer summarizer = summarizersByLabel.get(label);
     if (tree == null && summarizer != null) {
-      tree = new SummaryTree(store, vertex.copy(), direction, label.copy(), summarizer, cursor);
+      tree = new SummaryTree(store, vertex.copy(), direction, label.copy(), summarizer);
       treesByVertexHash.computeIfAbsent(VertexIds.hash(vertex), _ -> new ArrayList<>(1)).add(tree);
     }
     return tree;

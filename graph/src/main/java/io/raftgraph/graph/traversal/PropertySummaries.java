@@ -92,6 +92,7 @@ public final class PropertySummaries implements EdgeSummarizer {
 
   @Override
   public byte[] takeSummary() {
+    value.release();
     output.clear().writeVarint(edgeCount);
     for (int slot = 0; slot < state.length; slot += PROPERTY_SLOTS) {
       sums.writePartial(state, slot, output);

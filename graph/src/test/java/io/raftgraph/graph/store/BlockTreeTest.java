@@ -18,8 +18,9 @@ class BlockTreeTest {
     Random random = new Random(timestampMode);
     GraphGenerator generator = new GraphGenerator(random, timestampMode);
     PositionEncoder encoder = new PositionEncoder();
+    OffHeapArena arena = new OffHeapArena();
     try (GraphStore store = new GraphStore()) {
-      BlockTree tree = new BlockTree();
+      long tree = BlockTree.createTree(arena);
       NavigableMap<EdgeRecord, Long> expected =
           new TreeMap<>((left, right) -> left.compare(right, store.labels));
       List<EdgeRecord> positions = new ArrayList<>();
@@ -32,16 +33,18 @@ class BlockTreeTest {
                 .copySortKey());
         EdgeRecord probe = generator.pickElement(positions);
         Map.Entry<EdgeRecord, Long> floor = expected.floorEntry(probe);
-        assertThat(tree.findFloor(probe, store.labels))
+        assertThat(BlockTree.findFloor(tree, probe, store.labels))
             .isEqualTo(floor == null ? OffHeapArena.NULL : floor.getValue());
         if (random.nextInt(100) < (step / 3000 % 2 == 0 ? 85 : 5)) {
-          tree.addBlock(positions.getLast(), step, store.labels);
+          BlockTree.addBlock(arena, tree, positions.getLast(), step, store.labels);
           expected.put(positions.getLast(), step);
         } else if (floor != null) {
-          tree.removeFloor(probe, store.labels);
+          BlockTree.removeFloor(arena, tree, probe, store.labels);
           expected.remove(floor.getKey());
         }
       }
+    } finally {
+      arena.free();
     }
   }
 }

@@ -25,12 +25,18 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks which edges an erasure covers. Each shard has one replica, so that it can fail alone. */
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
 final class ErasureCoverageTest {
+  @Parameter private boolean isFinalized;
   @AutoClose private final BlockingCluster cluster = new BlockingCluster(1, 1, Map.of());
   private final int targetNodeId = cluster.findLeader(0).orElseThrow();
   private final int sourceShard =
@@ -41,6 +47,13 @@ final class ErasureCoverageTest {
   private final int sourceNodeId = cluster.findLeader(sourceShard).orElseThrow();
   private final VertexId payee = findVertex("payee", 0);
   private final VertexId payer = findVertex("payer", sourceShard);
+
+  @BeforeEach
+  void selectFeatureLevel() {
+    if (isFinalized) {
+      finalizeUpgrade();
+    }
+  }
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
@@ -149,7 +162,7 @@ final class ErasureCoverageTest {
   @ValueSource(booleans = {false, true})
   void erasureCoversEdgesThatAreUpdatedMeanwhile(boolean restartsTarget) {
     if (restartsTarget) {
-      cluster.call(FinalizeUpgradeRequest.getDefaultInstance(), FinalizeUpgradeResponse.parser());
+      finalizeUpgrade();
     }
     int edgeCount = 3000;
     cluster.write(
@@ -203,6 +216,10 @@ final class ErasureCoverageTest {
     assertThat(edges).extracting(Edge::getKey).contains("new");
     assertThat(cluster.getReplica(targetNodeId, 0).getState().listSystemValues("erasure"))
         .isEmpty();
+  }
+
+  private void finalizeUpgrade() {
+    cluster.call(FinalizeUpgradeRequest.getDefaultInstance(), FinalizeUpgradeResponse.parser());
   }
 
   private boolean hasUpdatedInHalf() {
