@@ -36,20 +36,42 @@ shared machine. "Before" is `52da3a6d` and "after" is `c1996931`, so other chang
 | Creates an edge | 3.06, 3.11, 3.04 | 3.36, 2.81, 2.83 |
 | Creates 1,000 nodes with `IN TRANSACTIONS` | 925, 873, 899 | 1,069, 952, 1,115 |
 
+## Conditions and locks
+
+The keys alone left three races.
+
+| Race | Fix |
+|---|---|
+| An occupant that the first merge has passed over is deleted before the second one searches | All keys of a sequence are in one shard, by a nonce, and the commit expects every other key that the search has read to be unchanged. A merge also matches again after its search, because the deletion may lie between the two |
+| `MERGE (a)-[:e]-(b)` against `MERGE (b)-[:e]-(a)`, which different shards decide | A lock on the pattern |
+| A commit with `allow_partial` has written a path's node but not yet its edge | The same lock |
+
+| Option for the last two | Verdict |
+|---|---|
+| Create the edge from the smaller vertex id | The TCK requires the written direction. It would also change the deciding vertex, and so refuse statements that are atomic |
+| A condition that the reverse edge is absent | The source's shard has only the in half of that edge, which arrives after its commit. Both conditions would hold |
+| The fence of restartable jobs (`writer_epoch`) | A writer per pattern would evict the fences of imports, and one writer for all would make unrelated merges fail each other |
+| Adopt a matching node that has no edge | Wrong without any concurrency, once the path's edge was deleted |
+| A replicated lock record | Needs a cleanup after crashes |
+| **A lock in the leader's memory, which the final put must still hold** | Losing it only fails its holder, so it needs no log record. `LockRequests` has the protocol |
+
+Only a merge that creates an undirected edge, several edges, or a path with a keyless node takes a lock. That costs one commit, and a second if it must
+check an edge in another shard. A change of leader in between fails the transaction.
+
+## The secret
+
+An unsalted hash let whoever read a key test a guess of the properties, also after their erasure. Keys now come from an HMAC with a secret in the
+metadata group (`ClusterSecret`), which the first keyless merge creates. It was first thought that restores must keep it. They do, but need not: a key
+only has to be equal among concurrent merges, and a match finds the element under any key. Below feature level 2 the keys stay as in 0.4.0, whose nodes
+may merge the same pattern.
+
 ## What remains
 
-| Race | Why |
+A merge chooses a free key. Before it commits, a second merge takes that key, the element changes, a third merge creates the pattern under the next
+key, and the changed element is deleted. The first commit finds its key free again. `ConcurrentWriteTest` pins this.
+
+| Attempt | Why it fails |
 |---|---|
-| An occupant that the first merge has passed over is deleted before the second one searches | The commit would have to check an element of another shard that it does not write |
-| `MERGE (a)-[:e]-(b)` against `MERGE (b)-[:e]-(a)` | The TCK requires the written direction, and the two edges have different deciding vertices |
-| A commit with `allow_partial` has written a path's node but not yet its edge | That looks like a path whose edge was deleted |
-
-`ConcurrentWriteTest` pins all three. Two rules for the undirected race were considered, and neither was built:
-
-| Rule | Why not |
-|---|---|
-| Create the edge from the smaller vertex id | It would pass the TCK's "Use outgoing direction when unspecified" only by exempting new nodes, and reverse half of all other such edges. It would also change the deciding vertex, and so refuse statements that are atomic today |
-| A condition that the reverse edge is absent | The source's shard has only the in half of that edge, which arrives after its commit. Both conditions would hold |
-
-The key is an unsalted hash, so whoever reads it can test a guess of the original properties, also after their erasure. A shorter hash
-still identifies a phone number, and a salt would be a new cluster secret that restores must keep. The manual names the limit.
+| Also expect the next key to be free | One more changed element defeats it, and every merge would send twice the mutations |
+| The leader remembers recent deletions, and refuses a merge that began before one | A new leader knows none, so it must refuse all running merges, or miss the race. Every replica would have to record them, as `EdgeMoves` does for timestamps. Not built |
+| Hold the lock from before the match | A commit per row, and the lease would bound the length of a transaction |

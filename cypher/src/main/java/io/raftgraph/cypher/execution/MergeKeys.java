@@ -1,16 +1,19 @@
 package io.raftgraph.cypher.execution;
 
+import static io.raftgraph.cypher.execution.PatternHashes.hashElement;
+import static io.raftgraph.cypher.execution.PatternHashes.hashPattern;
 import static java.util.Objects.requireNonNull;
 
-import com.dynatrace.hash4j.hashing.HashStream128;
 import com.dynatrace.hash4j.hashing.HashValue128;
-import com.dynatrace.hash4j.hashing.Hashing;
 import io.raftgraph.cypher.graph.DataMapping;
+import io.raftgraph.cypher.graph.Vertex;
+import io.raftgraph.cypher.semantic.BoundClause;
 import io.raftgraph.cypher.semantic.Term;
 import io.raftgraph.cypher.semantic.Update;
 import io.raftgraph.cypher.transaction.GraphReader;
-import io.raftgraph.cypher.transaction.StorableValues;
+import io.raftgraph.cypher.transaction.MergeGuard;
 import io.raftgraph.cypher.value.Comparisons;
+import io.raftgraph.cypher.value.Direction;
 import io.raftgraph.cypher.value.Edge;
 import io.raftgraph.cypher.value.EdgeId;
 import io.raftgraph.cypher.value.Values;
@@ -19,11 +22,9 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +35,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An element without a given key has a sequence of keys that is derived from the pattern, and
  * takes a free one. Earlier elements keep theirs when their properties change. The search depends
- * only on which keys are taken, so a later merge chooses the same key or reads its occupant.
+ * only on which keys are taken, so a later merge chooses the same key or reads its occupant. The
+ * {@link MergeGuard} covers a deletion in between, and patterns that span shards.
  */
 final class MergeKeys {
   /**
@@ -42,8 +44,10 @@ final class MergeKeys {
    *
    * @param readsNewElement whether {@code properties} has its final value only once the preceding
    *     elements exist
+   * @param isUndirected whether the reverse of this edge matches too
    */
-  record Element(Update create, Evaluator properties, boolean readsNewElement) {}
+  record Element(
+      Update create, Evaluator properties, boolean readsNewElement, boolean isUndirected) {}
 
   private final Object[] slots;
   private final GraphReader reader;
@@ -52,7 +56,10 @@ final class MergeKeys {
   private final Map<Integer, VertexId> matchingVerticesBySlot = new HashMap<>();
   private final Set<Object> chosenIds = new HashSet<>();
   private final Set<EdgeId> matchingEdges = new HashSet<>();
-  private boolean hasTakenKey;
+  private final MergeGuard guard = new MergeGuard();
+  private boolean needsSecondMatch;
+  private boolean needsLock;
+  private boolean hasNewEdge;
   private int unmatchedCount;
 
   MergeKeys(List<Element> elements, Object[] slots, Execution execution) {
@@ -69,20 +76,30 @@ final class MergeKeys {
       if (elements.get(index).create() instanceof Update.CreateVertex create) {
         addVertex(create, properties.get(index), elements, properties);
       } else if (elements.get(index).create() instanceof Update.CreateEdge create) {
-        addEdge(create, properties.get(index));
+        addEdge(create, elements.get(index).isUndirected(), properties.get(index));
       }
+    }
+    if (needsLock) {
+      guard.requireLock(hashPattern(elements, slots, properties, false));
     }
   }
 
-  static List<Element> compileElements(List<Update> creation, TermCompiler terms) {
+  static List<Element> compileElements(BoundClause.Merge merge, TermCompiler terms) {
+    BitSet undirectedSlots = new BitSet();
+    merge.match().chains().stream()
+        .flatMap(chain -> chain.links().stream())
+        .filter(link -> link.direction() == Direction.BOTH)
+        .forEach(link -> undirectedSlots.set(link.slot()));
     List<Element> elements = new ArrayList<>();
     BitSet newSlots = new BitSet();
-    for (Update update : creation) {
+    for (Update update : merge.creation()) {
       if (update instanceof Update.CreateVertex create) {
-        elements.add(compileElement(create, create.properties(), newSlots, terms));
+        elements.add(compileElement(create, create.properties(), false, newSlots, terms));
         newSlots.set(create.slot());
       } else if (update instanceof Update.CreateEdge create) {
-        elements.add(compileElement(create, create.properties(), newSlots, terms));
+        elements.add(
+            compileElement(
+                create, create.properties(), undirectedSlots.get(create.slot()), newSlots, terms));
         newSlots.set(create.slot());
       }
     }
@@ -90,9 +107,12 @@ final class MergeKeys {
   }
 
   private static Element compileElement(
-      Update create, Term properties, BitSet newSlots, TermCompiler terms) {
+      Update create, Term properties, boolean isUndirected, BitSet newSlots, TermCompiler terms) {
     return new Element(
-        create, terms.compile(properties), properties.getInputSlots().intersects(newSlots));
+        create,
+        terms.compile(properties),
+        properties.getInputSlots().intersects(newSlots),
+        isUndirected);
   }
 
   /** Returns a key that was free for the element in {@code slot}, if one was looked up. */
@@ -101,10 +121,15 @@ final class MergeKeys {
   }
 
   /**
-   * Returns whether an element has one of the keys, and so may have been created since the match.
+   * Returns whether a match may have been created since the first attempt: with one of the keys, or
+   * with a later key whose predecessors were then deleted.
    */
-  boolean hasTakenKey() {
-    return hasTakenKey;
+  boolean needsSecondMatch() {
+    return needsSecondMatch;
+  }
+
+  MergeGuard getGuard() {
+    return guard;
   }
 
   /** Returns whether the elements that have the keys are known to form the whole pattern. */
@@ -123,11 +148,13 @@ final class MergeKeys {
           if (chosenIds.contains(id) || reader.isDeleted(id)) {
             return true;
           }
-          boolean exists = reader.containsVertex(id);
+          Vertex stored = reader.findVertex(id);
+          boolean exists = stored != null;
+          guard.addRead(id, stored == null ? 0 : stored.version());
           if (exists && hasProperties(id, expected)) {
             matchingVerticesBySlot.put(create.slot(), id);
           }
-          hasTakenKey |= exists;
+          needsSecondMatch |= exists;
           return exists;
         };
     String key;
@@ -138,27 +165,49 @@ final class MergeKeys {
     } else {
       // An edge creates a vertex without properties unconditionally, so two different paths with
       // the same key would share that vertex instead of conflicting.
-      long patternHash = hashPattern(elements, properties, expected.isEmpty());
+      long patternHash = hashPattern(elements, slots, properties, expected.isEmpty());
       HashValue128 hash = hashElement(create.label(), expected).putLong(patternHash).get();
-      key = searchFreeKey(index -> deriveKey(hash, index), isTaken);
+      DerivedKeys keys = new DerivedKeys(hash, reader);
+      key = searchFreeKey(index -> keys.getVertexKey(create.label(), index), isTaken);
+      needsSecondMatch = true;
+      needsLock |= elements.size() > 1;
       freeKeysBySlot.put(create.slot(), key);
     }
     newVerticesBySlot.put(create.slot(), reader.toCurrent(new VertexId(create.label(), key)));
     if (isFree) {
+      guard.addNew(requireNonNull(newVerticesBySlot.get(create.slot())));
       chosenIds.add(reader.toCurrent(new VertexId(create.label(), key)));
     }
     unmatchedCount += matchingVerticesBySlot.containsKey(create.slot()) ? 0 : 1;
   }
 
-  private void addEdge(Update.CreateEdge create, Map<String, Object> expected) {
+  private void addEdge(
+      Update.CreateEdge create, boolean isUndirected, Map<String, Object> expected) {
     List<EdgeId> matches = new ArrayList<>();
     String key = searchEdgeKey(create, expected, newVerticesBySlot, matches);
     if (key != null) {
       freeKeysBySlot.put(create.slot(), key);
-      chosenIds.add(requireNonNull(findEdgeId(create, newVerticesBySlot, key)));
+      EdgeId id = requireNonNull(findEdgeId(create, newVerticesBySlot, key));
+      needsLock |= hasNewEdge || (isUndirected && !id.source().equals(id.target()));
+      hasNewEdge = true;
+      chosenIds.add(id);
+      guard.addNew(id);
+    }
+    Update.CreateEdge reverse =
+        new Update.CreateEdge(
+            create.slot(),
+            /* sourceSlot= */ create.targetSlot(),
+            create.label(),
+            /* targetSlot= */ create.sourceSlot(),
+            create.properties());
+    if (isUndirected) {
+      var _ = searchEdgeKey(reverse, expected, newVerticesBySlot, matches);
     }
     if (!matchingVerticesBySlot.isEmpty()) {
       var _ = searchEdgeKey(create, expected, matchingVerticesBySlot, matches);
+      if (isUndirected) {
+        var _ = searchEdgeKey(reverse, expected, matchingVerticesBySlot, matches);
+      }
     }
     // No edge occurs twice in a match.
     unmatchedCount += matches.stream().anyMatch(matchingEdges::add) ? 0 : 1;
@@ -183,18 +232,25 @@ final class MergeKeys {
         key -> {
           EdgeId id = new EdgeId(first.source(), first.label(), first.target(), key);
           Edge edge = hasNewEndpoint ? null : reader.findEdges(List.of(id)).get(id);
+          guard.addRead(id, edge == null ? 0 : edge.version());
           if (edge != null && hasProperties(edge, expected)) {
             matches.add(id);
           }
-          hasTakenKey |= edge != null;
+          needsSecondMatch |= edge != null;
           return edge != null || chosenIds.contains(id);
         };
     if (expected.get(DataMapping.KEY) instanceof String givenKey) {
       return isTaken.test(givenKey) ? null : givenKey;
     }
+    // Without properties every parallel edge matches, so no match can have a later key.
+    needsSecondMatch |= !hasNewEndpoint && !expected.isEmpty();
     // All patterns start with the empty key, as a native put without a key does.
     return searchFreeKey(
-        index -> index == 0 ? "" : deriveKey(hashElement(create.label(), expected).get(), index),
+        index ->
+            index == 0
+                ? ""
+                : new DerivedKeys(hashElement(create.label(), expected).get(), reader)
+                    .getKey(index),
         isTaken);
   }
 
@@ -236,60 +292,5 @@ final class MergeKeys {
       }
     }
     return getKey.apply(freeIndex);
-  }
-
-  private static String deriveKey(HashValue128 hash, long index) {
-    return DataMapping.GENERATED_KEY_PREFIX
-        + HexFormat.of().formatHex(hash.toByteArray())
-        + "-"
-        + index;
-  }
-
-  /**
-   * Separates the vertices of different paths. The sum ignores the end at which a path is written.
-   * Unless {@code isDirected}, the directions of its edges are ignored too.
-   */
-  private long hashPattern(
-      List<Element> elements, List<Map<String, Object>> properties, boolean isDirected) {
-    Map<Integer, Long> hashesBySlot = new HashMap<>();
-    long sum = 0;
-    for (int index = 0; index < elements.size(); index++) {
-      if (elements.get(index).create() instanceof Update.CreateVertex create) {
-        hashesBySlot.put(
-            create.slot(), hashElement(create.label(), properties.get(index)).getAsLong());
-      } else if (elements.get(index).create() instanceof Update.CreateEdge create) {
-        long sourceHash = hashesBySlot.computeIfAbsent(create.sourceSlot(), this::hashBoundVertex);
-        long targetHash = hashesBySlot.computeIfAbsent(create.targetSlot(), this::hashBoundVertex);
-        sum +=
-            hashElement(create.label(), properties.get(index))
-                .putLong(sourceHash + targetHash)
-                .putLong(isDirected ? sourceHash : 0)
-                .getAsLong();
-      }
-    }
-    return sum;
-  }
-
-  private long hashBoundVertex(int slot) {
-    return slots[slot] instanceof VertexId bound
-        ? hashElement(bound.label(), Map.of(DataMapping.KEY, bound.key())).getAsLong()
-        : 0;
-  }
-
-  /** Values that are equal in Cypher, such as 1 and 1.0, have the same hash. */
-  private static HashStream128 hashElement(String label, Map<String, Object> properties) {
-    HashStream128 stream = Hashing.xxh3_128().hashStream().putString(label);
-    new TreeMap<>(properties)
-        .forEach(
-            (name, value) -> {
-              stream.putString(name);
-              for (Object item : value instanceof List<?> ? Values.asList(value) : List.of(value)) {
-                // The creation refuses a value that is no scalar.
-                if (StorableValues.isScalar(item)) {
-                  stream.putString(Comparisons.toEquivalenceKey(item).toString());
-                }
-              }
-            });
-    return stream;
   }
 }

@@ -65,7 +65,7 @@ final class WriteOperators {
   static RowOperator createMerge(Pipeline match, Step.Merge step, TermCompiler terms) {
     BoundClause.Merge merge = step.merge();
     KeyPrefetcher prefetcher = new KeyPrefetcher(step, terms);
-    List<MergeKeys.Element> elements = MergeKeys.compileElements(merge.creation(), terms);
+    List<MergeKeys.Element> elements = MergeKeys.compileElements(merge, terms);
     // The condition of an edge already tells whether its path was created.
     boolean mayExist =
         elements.size() > 1 || (merge.onCreate().isEmpty() && merge.onMatch().isEmpty());
@@ -84,7 +84,7 @@ final class WriteOperators {
                 output.getRows().size() == firstIndex
                     ? new MergeKeys(elements, row.slots(), execution)
                     : null;
-            if (keys != null && keys.hasTakenKey()) {
+            if (keys != null && keys.needsSecondMatch()) {
               match.run(execution, List.of(row), collector);
             }
             List<Row> matches = output.getRows().subList(firstIndex, output.getRows().size());
@@ -101,6 +101,7 @@ final class WriteOperators {
               }
               execution.getBudget().countSteps(creations.size());
               creations.forEach(creation -> creation.apply(row.slots(), execution, keys));
+              execution.getWriter().addGuard(keys.getGuard());
               onCreate.apply(row.slots(), execution);
               output.add(row);
             }

@@ -83,6 +83,9 @@ public interface Graph {
   /** Applies {@code commands} in order and atomically, and waits until the indexes are built. */
   void changeIndexes(List<IndexCommand> commands, Budget budget);
 
+  /** Returns the secret for deriving keys, which is empty until an upgrade is finalized. */
+  byte[] getSecret(Budget budget);
+
   /** Returns the shard of {@code id}, in which the versions of all changes rise. */
   int getShard(VertexId id);
 

@@ -2,6 +2,7 @@ package io.raftgraph.cypher.graph;
 
 import io.raftgraph.cypher.value.EdgeId;
 import io.raftgraph.cypher.value.VertexId;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -14,8 +15,31 @@ public sealed interface Mutation {
       case DeleteVertex delete -> delete.id();
       case PutEdge put -> put.id().source();
       case DeleteEdge delete -> delete.id().source();
+      case CheckVertex check -> check.id();
+      case CheckEdge check -> check.id().source();
+      case LockPattern lock -> lock.newEdges().getFirst().getDecidingVertex();
     };
   }
+
+  /** Returns false for a condition, which does not affect the atomicity of the changes. */
+  default boolean isChange() {
+    return !(this instanceof CheckVertex
+        || this instanceof CheckEdge
+        || this instanceof LockPattern);
+  }
+
+  /** A condition of a vertex's put in the same shard. */
+  record CheckVertex(VertexId id, long expectedVersion) implements Mutation {}
+
+  /** A condition of an edge's put in the same shard. */
+  record CheckEdge(EdgeId id, long expectedVersion) implements Mutation {}
+
+  /**
+   * Evaluates {@code checks} before any change, and then keeps other commits with the same {@code
+   * name} out until {@code newEdges} are put.
+   */
+  record LockPattern(long name, List<CheckEdge> newEdges, List<CheckEdge> checks)
+      implements Mutation {}
 
   /** Replaces all properties. */
   record PutVertex(VertexId id, Map<String, Object> properties, long expectedVersion)
@@ -34,5 +58,9 @@ public sealed interface Mutation {
   /** Deletes the vertex's edges too if {@code detach}, and otherwise requires that it has none. */
   record DeleteVertex(
       VertexId id, boolean detach, long expectedVersion, @Nullable UnchangedEdges unchangedEdges)
-      implements Mutation {}
+      implements Mutation {
+    public DeleteVertex withoutUnchangedEdges() {
+      return new DeleteVertex(id, detach, expectedVersion, null);
+    }
+  }
 }

@@ -34,6 +34,9 @@ final class PipelineBuilder {
     /** Returns false if the statement will probably need its vertices whole. */
     boolean allowsPartialVertices();
 
+    /** Records that a term reads all properties of the value in {@code slot}. */
+    void addWholeRead(int slot);
+
     /** Plans a subquery, as a step that assigns its result slot. */
     Step planSubquery(Term.Subquery subquery, BitSet boundSlots);
 
@@ -121,6 +124,7 @@ final class PipelineBuilder {
       planSubqueries(term, true);
       Terms.collectPropertyReads(term, namedSlots, slots);
     }
+    slots.stream().forEach(context::addWholeRead);
     if (!context.allowsPartialVertices()) {
       slots.or(namedSlots);
     }

@@ -45,6 +45,7 @@ public final class Planner implements PipelineBuilder.StatementContext {
   private final Map<Integer, List<Step>> inlineSubqueries = new HashMap<>();
   private final Set<Notification> notifications = new TreeSet<>();
   private int stepCount;
+  private boolean readsWholeVertices;
   private boolean changesVertices;
   private boolean changesEdges;
 
@@ -58,16 +59,30 @@ public final class Planner implements PipelineBuilder.StatementContext {
   public static Plan createPlan(
       BoundStatement statement, boolean pushdown, Set<IndexedProperty> indexes) {
     Planner planner = new Planner(statement, pushdown, indexes);
-    List<Step> steps =
-        statement.command() != null
-            ? List.of()
-            : planner.planQuery(statement.query(), new BitSet(), List.of());
+    List<Step> steps = planner.planStatement();
+    if (planner.readsWholeVertices) {
+      // Two reads of one vertex could return different states, so the first must be whole too.
+      planner = new Planner(statement, pushdown, indexes);
+      planner.readsWholeVertices = true;
+      steps = planner.planStatement();
+    }
     return new Plan(
         statement,
         steps,
         planner.inlineSubqueries,
         planner.notifications,
         new WriteTargets(planner.changesVertices, planner.changesEdges));
+  }
+
+  private List<Step> planStatement() {
+    return statement.command() != null
+        ? List.of()
+        : planQuery(statement.query(), new BitSet(), List.of());
+  }
+
+  @Override
+  public void addWholeRead(int slot) {
+    readsWholeVertices |= getSlotType(slot).isAlways(StaticType.VERTEX);
   }
 
   @Override
@@ -353,9 +368,11 @@ public final class Planner implements PipelineBuilder.StatementContext {
   @Override
   public boolean allowsPartialVertices() {
     return pushdown
+        && !readsWholeVertices
         && !statement.query().writes()
         && statement.query().getColumnSlots().stream()
             .map(this::getSlotType)
+            .map(type -> type.isAlways(StaticType.LIST) ? type.getElementType() : type)
             .noneMatch(type -> type.isAlways(StaticType.VERTEX) || type.isAlways(StaticType.PATH));
   }
 

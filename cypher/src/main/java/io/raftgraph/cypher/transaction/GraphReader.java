@@ -142,6 +142,15 @@ public final class GraphReader {
     graph.finishStatement(hasWrites(), budget);
   }
 
+  /** See {@link Graph#getSecret}. */
+  public byte[] getSecret() {
+    return graph.getSecret(budget);
+  }
+
+  public int getShard(VertexId id) {
+    return graph.getShard(id);
+  }
+
   public List<NamedIndex> listIndexes() {
     return graph.listIndexes(budget);
   }
@@ -204,7 +213,7 @@ public final class GraphReader {
     return findCurrent(edge) != null;
   }
 
-  @Nullable Vertex findVertex(VertexId id) {
+  public @Nullable Vertex findVertex(VertexId id) {
     WriteBuffer.VertexChange change = buffer.vertices.isEmpty() ? null : buffer.vertices.get(id);
     if (change == null) {
       return incarnations.hasEnded(id) ? null : cache.findVertex(id);

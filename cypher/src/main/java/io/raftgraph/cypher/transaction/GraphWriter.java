@@ -156,6 +156,11 @@ public final class GraphWriter {
     }
   }
 
+  /** Follows the creation of the elements of {@code guard}. */
+  public void addGuard(MergeGuard guard) {
+    buffer.addGuard(guard);
+  }
+
   public void deleteEdge(Edge edge) {
     Edge current = reader.findCurrent(edge);
     if (current != null) {

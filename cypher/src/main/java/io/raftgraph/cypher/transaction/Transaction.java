@@ -146,7 +146,7 @@ public final class Transaction {
 
   private List<Mutation> createMutations(Budget budget) {
     OrphanDeletion.deleteSharedEdges(buffer, new StoredGraph(graph, incarnations, budget));
-    return buffer.toMutations();
+    return buffer.toMutations(graph);
   }
 
   private long[] sendWrites(List<Mutation> mutations, boolean mayBePartial, Budget budget) {
@@ -154,7 +154,11 @@ public final class Transaction {
       return new long[0];
     }
     long decidingVertexCount =
-        mutations.stream().map(Mutation::getDecidingVertex).distinct().count();
+        mutations.stream()
+            .filter(Mutation::isChange)
+            .map(Mutation::getDecidingVertex)
+            .distinct()
+            .count();
     if (decidingVertexCount > 1 && !mayBePartial && !graph.hasOneShard()) {
       throw new CypherException(
           ErrorKind.NOT_ATOMIC,

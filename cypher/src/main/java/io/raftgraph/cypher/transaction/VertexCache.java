@@ -3,6 +3,8 @@ package io.raftgraph.cypher.transaction;
 import static java.util.Objects.requireNonNull;
 
 import io.raftgraph.cypher.budget.Budget;
+import io.raftgraph.cypher.error.CypherException;
+import io.raftgraph.cypher.error.ErrorKind;
 import io.raftgraph.cypher.graph.PropertySelection;
 import io.raftgraph.cypher.graph.Vertex;
 import io.raftgraph.cypher.value.VertexId;
@@ -10,6 +12,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -96,6 +99,22 @@ final class VertexCache {
     sizeBytes = 0;
   }
 
+  /** A predicate may have accepted the vertex by the values that were read first. */
+  private static void requireSameValues(Entry partial, @Nullable Vertex whole) {
+    Vertex first = partial.vertex();
+    for (String name : partial.selection().names()) {
+      if (!Objects.equals(
+          first == null ? null : first.properties().get(name),
+          whole == null ? null : whole.properties().get(name))) {
+        throw new CypherException(
+            ErrorKind.WRITE_CONFLICT,
+            "The property "
+                + CypherException.quote(name)
+                + " of a node changed between two reads of this statement; retry");
+      }
+    }
+  }
+
   private boolean covers(VertexId id, PropertySelection required) {
     Entry entry = entries.get(id);
     return entry != null && entry.selection().containsAll(required);
@@ -107,6 +126,7 @@ final class VertexCache {
     }
     Entry replaced = entries.remove(id);
     if (replaced != null) {
+      requireSameValues(replaced, vertex);
       sizeBytes -= replaced.bytes();
       budget.release(replaced.bytes());
     }

@@ -4,6 +4,7 @@ import static io.raftgraph.cypher.transaction.StoredGraph.toStored;
 
 import io.raftgraph.cypher.error.CypherException;
 import io.raftgraph.cypher.error.ErrorKind;
+import io.raftgraph.cypher.graph.Graph;
 import io.raftgraph.cypher.graph.Mutation;
 import io.raftgraph.cypher.graph.UnchangedEdges;
 import io.raftgraph.cypher.value.Edge;
@@ -63,7 +64,9 @@ final class WriteBuffer {
   final Map<VertexId, VertexChange> vertices = new LinkedHashMap<>();
   final Map<EdgeId, EdgeChange> edges = new LinkedHashMap<>();
   private final Map<VertexId, Set<EdgeId>> edgesByEndpoint = new HashMap<>();
+  private final List<MergeGuard> guards = new ArrayList<>();
   private final Incarnations incarnations;
+  private long conditionCount;
   private long estimatedBytes;
 
   WriteBuffer(Incarnations incarnations) {
@@ -78,11 +81,21 @@ final class WriteBuffer {
     vertices.clear();
     edges.clear();
     edgesByEndpoint.clear();
+    guards.clear();
+    conditionCount = 0;
     estimatedBytes = 0;
   }
 
   long getEstimatedBytes() {
-    return estimatedBytes + (long) CHANGE_BYTES * (vertices.size() + edges.size());
+    return estimatedBytes + (long) CHANGE_BYTES * (vertices.size() + edges.size() + conditionCount);
+  }
+
+  void addGuard(MergeGuard guard) {
+    int count = guard.countConditions();
+    if (count > 0) {
+      guards.add(guard);
+      conditionCount += count;
+    }
   }
 
   VertexChange putVertex(
@@ -174,8 +187,10 @@ final class WriteBuffer {
   }
 
   /** Deletes edges before vertices, and puts vertices before edges, as the conditions need. */
-  List<Mutation> toMutations() {
-    List<Mutation> mutations = new ArrayList<>();
+  List<Mutation> toMutations(Graph graph) {
+    Set<Mutation> conditions = new LinkedHashSet<>();
+    guards.forEach(guard -> guard.addConditions(this, graph, conditions));
+    List<Mutation> mutations = new ArrayList<>(conditions);
     edges.forEach(
         (id, change) -> {
           if (change.properties == null && change.storedVersion != 0) {

@@ -26,6 +26,7 @@ public final class ControlPlane {
       Predicate<Replica> needsBackfill) {
     for (EngineLoop loop : node.getLoops()) {
       storesByLoop.add(new MetadataStore(loop, image));
+      new ClusterSecret(loop, storesByLoop.getLast()).register();
       statusServicesByLoop.add(new StatusService(loop, clock, replicas, needsBackfill));
     }
     EngineLoop controlLoop = node.getControlLoop();

@@ -41,7 +41,7 @@ public final class Topology {
   private final int[] leaders;
   private final long[] leaderTerms;
   private final int[] preferredLeaders;
-  private ClusterMap clusterMap;
+  private volatile ClusterMap clusterMap;
   private long planId;
   private long termSum;
 
@@ -106,7 +106,7 @@ public final class Topology {
     return clusterMap;
   }
 
-  /** Returns the cluster's feature level, which limits the messages that this loop may send. */
+  /** Returns the feature level, which limits the messages that this loop may send. Thread-safe. */
   public int getFeatureLevel() {
     return FeatureRange.getLevel(clusterMap);
   }

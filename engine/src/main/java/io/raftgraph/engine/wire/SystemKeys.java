@@ -138,6 +138,9 @@ public final class SystemKeys {
   public static final String SCHEMA_STATE =
       define("schema/state", 1, "SchemaState", encodedBy("SchemaState"));
 
+  public static final String CLUSTER_SECRET =
+      define("cluster-secret", 2, "ClusterSecret", fields("secret:rest"));
+
   public static final String CREDENTIAL_PREFIX =
       define("credential/", 1, "CredentialStore", new Format.Protobuf(Credential.class, false));
   public static final String EDGE_TTL_PREFIX =

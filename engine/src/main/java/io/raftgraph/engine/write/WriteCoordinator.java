@@ -9,6 +9,7 @@ import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.RequestContext;
 import io.raftgraph.engine.runtime.RequestStage;
 import io.raftgraph.graph.log.Origins;
+import io.raftgraph.graph.mutation.CypherConditions;
 import io.raftgraph.graph.mutation.FieldChecks;
 import io.raftgraph.graph.mutation.MutationValidator;
 import io.raftgraph.graph.mutation.MutationView;
@@ -162,6 +163,12 @@ final class WriteCoordinator {
         if (!mutation.filter.isEmpty()) {
           FilterValidator.validate(
               mutation.filter.parseMessage(Filter.parser()), "mutations[" + index + "]: if_match");
+        }
+        if (!mutation.cypherCondition.isEmpty()
+            && loop.getTopology().getFeatureLevel() < CypherConditions.FEATURE_LEVEL) {
+          throw FieldChecks.createInvalidError(
+              "mutations[" + index + "]:",
+              "lock and if_edges_unchanged need the upgrade to be finalized; run admin finalize");
         }
         if (rules != null) {
           rules.checkMutation(mutation, index);

@@ -42,6 +42,7 @@ public final class MutationValidator {
   private final WireWriter filter = new WireWriter(0);
   private final WindowLimitEncoder windowLimits = new WindowLimitEncoder();
   private boolean hasFilter;
+  private boolean hasCypherCondition;
   private int timestampMerge;
   private int kindBytes;
   private boolean allowsLargeTimestamps;
@@ -98,6 +99,7 @@ public final class MutationValidator {
     timestampMerge = PutEdge.TimestampMerge.REPLACE_VALUE;
     kindBytes = 0;
     hasFilter = false;
+    hasCypherCondition = false;
     getDecidingVertex().clear();
     target.clear();
     properties.clear();
@@ -148,6 +150,11 @@ public final class MutationValidator {
                 + " that the element does not exist");
       }
       view.mustExist = true;
+    } else if (fields.fieldNumber()
+        == (view.isEdge()
+            ? PutEdge.LOCK_FIELD_NUMBER
+            : DeleteVertex.IF_EDGES_UNCHANGED_FIELD_NUMBER)) {
+      hasCypherCondition = true;
     } else if (fields.fieldNumber() == DeleteVertex.IF_NO_EDGES_FIELD_NUMBER) {
       view.requiresNoEdges = fields.number() != 0;
     } else if (fields.fieldNumber() == PutEdge.IF_WITHIN_FIELD_NUMBER) {
@@ -183,6 +190,10 @@ public final class MutationValidator {
     }
     if (hasFilter) {
       finishFilter();
+    }
+    if (hasCypherCondition) {
+      view.cypherCondition.wrap(
+          CypherConditions.encodeCondition(mutation.parseMessage(Mutation.parser())));
     }
     if (view.isPut()) {
       properties.finishMap(view.properties);

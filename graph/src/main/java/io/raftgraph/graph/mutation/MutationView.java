@@ -33,6 +33,9 @@ public final class MutationView {
   /** Set beside the kind, for {@link #requiresNoEdges}. */
   private static final int REQUIRES_NO_EDGES = 16;
 
+  /** Set beside the kind, if {@link #cypherCondition} is encoded. */
+  private static final int HAS_CYPHER_CONDITION = 8;
+
   private static final byte[] EMPTY = new byte[0];
 
   /** The encoded id of the deciding vertex: the vertex itself, or the edge's source. */
@@ -57,6 +60,9 @@ public final class MutationView {
   /** An encoded {@code PutEdge} with only {@code if_within}; empty if there is none. */
   public final Slice windowLimits = new Slice();
 
+  /** One of the {@link CypherConditions}, encoded; empty if there is none. */
+  public final Slice cypherCondition = new Slice();
+
   public KindCase kind = KindCase.KIND_NOT_SET;
   public Cause cause = Cause.WRITE;
   public boolean isReplace;
@@ -77,6 +83,7 @@ public final class MutationView {
     properties.wrap(EMPTY);
     increments.wrap(EMPTY);
     windowLimits.wrap(EMPTY);
+    cypherCondition.wrap(EMPTY);
     clearStateCondition();
     return this;
   }
@@ -90,7 +97,11 @@ public final class MutationView {
   }
 
   public boolean hasCondition() {
-    return hasExpectedVersion || requiresNoEdges || hasStateCondition() || !windowLimits.isEmpty();
+    return hasExpectedVersion
+        || requiresNoEdges
+        || hasStateCondition()
+        || !windowLimits.isEmpty()
+        || !cypherCondition.isEmpty();
   }
 
   public void encode(WireWriter output) {
@@ -98,7 +109,8 @@ public final class MutationView {
         kind.getNumber()
             | (requiresNoEdges ? REQUIRES_NO_EDGES : 0)
             | (hasStateCondition() ? HAS_STATE_CONDITION : 0)
-            | (windowLimits.isEmpty() ? 0 : HAS_WINDOW_LIMITS));
+            | (windowLimits.isEmpty() ? 0 : HAS_WINDOW_LIMITS)
+            | (cypherCondition.isEmpty() ? 0 : HAS_CYPHER_CONDITION));
     output.writeByte(
         (isReplace ? REPLACE : 0)
             | (hasTimestamp ? HAS_TIMESTAMP : 0)
@@ -130,12 +142,20 @@ public final class MutationView {
     if (!windowLimits.isEmpty()) {
       windowLimits.writeDelimited(output);
     }
+    if (!cypherCondition.isEmpty()) {
+      cypherCondition.writeDelimited(output);
+    }
   }
 
   public MutationView decode(WireReader input) {
     int header = input.readByte();
     kind =
-        KindCase.forNumber(header & ~(HAS_STATE_CONDITION | HAS_WINDOW_LIMITS | REQUIRES_NO_EDGES));
+        KindCase.forNumber(
+            header
+                & ~(HAS_STATE_CONDITION
+                    | HAS_WINDOW_LIMITS
+                    | REQUIRES_NO_EDGES
+                    | HAS_CYPHER_CONDITION));
     requiresNoEdges = (header & REQUIRES_NO_EDGES) != 0;
     setFlags(input.readByte());
     vertex.readDelimited(input);
@@ -162,6 +182,11 @@ public final class MutationView {
       windowLimits.readDelimited(input);
     } else if (!windowLimits.isEmpty()) {
       windowLimits.wrap(EMPTY);
+    }
+    if ((header & HAS_CYPHER_CONDITION) != 0) {
+      cypherCondition.readDelimited(input);
+    } else if (!cypherCondition.isEmpty()) {
+      cypherCondition.wrap(EMPTY);
     }
     return this;
   }

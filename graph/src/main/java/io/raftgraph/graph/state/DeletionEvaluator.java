@@ -5,12 +5,14 @@ import static java.util.Objects.requireNonNull;
 import io.raftgraph.graph.mutation.MutationView;
 import io.raftgraph.graph.outcome.RequestIdentity;
 import io.raftgraph.graph.outcome.RequestKey;
+import io.raftgraph.graph.store.EdgeCursor;
 import io.raftgraph.graph.store.EdgeDirection;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.traversal.WindowTotal;
 import io.raftgraph.protocol.v1.Change.Cause;
 import io.raftgraph.protocol.v1.DeleteEdges;
 import io.raftgraph.protocol.v1.Mutation;
+import io.raftgraph.protocol.v1.UnchangedEdges;
 import io.raftgraph.protocol.v1.VertexId;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -77,6 +79,28 @@ final class DeletionEvaluator {
         (direction, label, neighbor, timestampMs, _) ->
             !isStaged(owner, direction, label, timestampMs)
                 && !isStaged(neighbor, direction.reverse(), label, timestampMs));
+  }
+
+  /** Returns whether an edge of the vertex of {@code delete} violates {@code condition}. */
+  boolean hasChangedEdge(MutationView delete, UnchangedEdges condition) {
+    Map<Integer, Long> maxVersions = new HashMap<>();
+    condition
+        .getMaxVersionsList()
+        .forEach(max -> maxVersions.put(max.getShard(), max.getVersion()));
+    return graph.hasEdges(
+        delete.parseSelector().toBuilder()
+            .setDirection(condition.getDirection())
+            .addAllLabels(condition.getLabelsList())
+            .build(),
+        (direction, _, neighbor, _, edge) -> {
+          graph.readBytes += COMPARISON_BYTES;
+          graph.checkReadLimit();
+          int shard =
+              direction == EdgeDirection.OUT ? state.getShard() : state.getShardOf(neighbor);
+          // Any other edge is a pending put.
+          return !(edge instanceof EdgeCursor applied)
+              || applied.version() > maxVersions.getOrDefault(shard, 0L);
+        });
   }
 
   /**

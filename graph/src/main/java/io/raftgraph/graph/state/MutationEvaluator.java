@@ -15,7 +15,9 @@ import io.raftgraph.graph.traversal.PropertyFilter;
 import io.raftgraph.protocol.v1.Change.Cause;
 import io.raftgraph.protocol.v1.Change.Operation;
 import io.raftgraph.protocol.v1.Filter;
+import io.raftgraph.protocol.v1.MergeLock;
 import io.raftgraph.protocol.v1.MutationResult.Outcome;
+import io.raftgraph.protocol.v1.UnchangedEdges;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.HashSet;
 import java.util.List;
@@ -35,6 +37,7 @@ final class MutationEvaluator {
   private final long versionOffset;
   private final SchemaEnforcer schema;
   private final WindowLimitChecker windowLimits;
+  private final MergeLocks mergeLocks = new MergeLocks();
   private final PropertyMerger merger = new PropertyMerger();
   private final ChangeView edgeChange = new ChangeView();
 
@@ -70,6 +73,14 @@ final class MutationEvaluator {
    */
   void evaluate(MutationView mutation) {
     schema.checkNames(mutation);
+    if (!mutation.cypherCondition.isEmpty() && mutation.isEdge()) {
+      MergeLock lock = mutation.cypherCondition.parseMessage(MergeLock.parser());
+      mergeLocks.applyAction(lock, entry.loggedTimeMs());
+      if (lock.getAction() == MergeLock.Action.ABANDON) {
+        results.addResult(Outcome.UNCHANGED, 0);
+        return;
+      }
+    }
     switch (mutation.kind) {
       case PUT_VERTEX -> putVertex(mutation);
       case PUT_EDGE -> putEdge(mutation);
@@ -120,6 +131,10 @@ final class MutationEvaluator {
       results.addResult(Outcome.UNCHANGED, 0);
     } else if (delete.requiresNoEdges && deletions.hasRemainingEdges(delete.parseSelector())) {
       throw new RejectedException(Rejection.VERTEX_HAS_EDGES);
+    } else if (!delete.cypherCondition.isEmpty()
+        && deletions.hasChangedEdge(
+            delete, delete.cypherCondition.parseMessage(UnchangedEdges.parser()))) {
+      throw new RejectedException(Rejection.EDGE_CHANGED);
     } else if (deletions.stage(delete)) {
       results.addResult(Outcome.DELETED, 0);
     } else {
@@ -133,6 +148,7 @@ final class MutationEvaluator {
     if (edge != null && (runningDeletions.isBeingErased(put, edge) || isLocked(put))) {
       throw new RejectedException(Rejection.DELETION_IN_PROGRESS);
     }
+    checkVersionIsCurrent(put, edge);
     checkCondition(put, edge);
     Slice after = schema.checkPut(put, merger.applyPut(edge == null ? null : edge.properties, put));
     if (edge == null) {
@@ -167,7 +183,9 @@ final class MutationEvaluator {
   }
 
   private void deleteEdge(MutationView delete) {
-    Element edge = checkCondition(delete, findEdge(delete));
+    Element edge = findEdge(delete);
+    checkVersionIsCurrent(delete, edge);
+    checkCondition(delete, edge);
     if (edge == null) {
       results.addResult(Outcome.UNCHANGED, 0);
     } else {
@@ -215,6 +233,15 @@ final class MutationEvaluator {
   private @Nullable Element findEdge(MutationView mutation) {
     return graph.findEdge(
         mutation.vertex, EdgeDirection.OUT, mutation.label, mutation.target, mutation.key);
+  }
+
+  /** A deletion is ordered at its start, so the version of an edge that it covers is outdated. */
+  private void checkVersionIsCurrent(MutationView mutation, @Nullable Element edge) {
+    if (mutation.hasExpectedVersion
+        && edge != null
+        && runningDeletions.isBeingDeleted(mutation, edge)) {
+      throw new RejectedException(Rejection.DELETION_IN_PROGRESS);
+    }
   }
 
   private @Nullable Element checkCondition(MutationView mutation, @Nullable Element element) {

@@ -174,6 +174,11 @@ record LoopApi(
   }
 
   @Override
+  public int getFeatureLevel() {
+    return loop.getTopology().getFeatureLevel();
+  }
+
+  @Override
   public CompiledSchema getCachedSchema() {
     return engine.getSchema();
   }

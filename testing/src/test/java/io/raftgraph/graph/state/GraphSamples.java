@@ -16,6 +16,7 @@ import io.raftgraph.graph.outcome.RequestOutcome;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.store.SnapshotWriter;
 import io.raftgraph.protocol.v1.DeleteEdges;
+import io.raftgraph.protocol.v1.MergeLock;
 import io.raftgraph.protocol.v1.Mutation;
 import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.protocol.wire.WireReader;
@@ -66,6 +67,9 @@ public final class GraphSamples {
     samples.add(
         "MutationView with if_within",
         output -> encodeMutations(List.of(limitedPut.build()), output));
+    samples.add(
+        "MutationView with CypherConditions",
+        output -> encodeMutations(createCypherConditions(), output));
     byte[] deletion =
         Deletion.encode(
             DeleteEdges.newBuilder().setVertex(SOURCE).build(), true, new long[] {201, 202});
@@ -84,6 +88,28 @@ public final class GraphSamples {
         throw new UncheckedIOException(e);
       }
     }
+  }
+
+  private static List<Mutation> createCypherConditions() {
+    Mutation.Builder lock = Mutation.newBuilder();
+    lock.getDeleteEdgeBuilder()
+        .setSource(SOURCE)
+        .setLabel("paid")
+        .setTarget(SOURCE)
+        .getLockBuilder()
+        .setAction(MergeLock.Action.BREAK)
+        .setName(201)
+        .setHolder(202);
+    Mutation.Builder delete = Mutation.newBuilder();
+    delete
+        .getDeleteVertexBuilder()
+        .setVertex(SOURCE)
+        .getIfEdgesUnchangedBuilder()
+        .addLabels("paid")
+        .addMaxVersionsBuilder()
+        .setShard(1)
+        .setVersion(203);
+    return List.of(lock.build(), delete.build());
   }
 
   private static void addEntriesAndSnapshot(

@@ -104,6 +104,17 @@ public final class SimulatedApi implements NativeApi {
   }
 
   @Override
+  public int getFeatureLevel() {
+    return getEngine().getNode().getControlLoop().getTopology().getFeatureLevel();
+  }
+
+  /** A seed must repeat a run, and the secret decides the shards of merged vertices. */
+  @Override
+  public byte[] createSecret() {
+    return new byte[] {(byte) nodeId};
+  }
+
+  @Override
   public CompiledSchema getCachedSchema() {
     return getEngine().getSchema();
   }

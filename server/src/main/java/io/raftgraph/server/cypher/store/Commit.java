@@ -6,6 +6,7 @@ import io.raftgraph.cypher.error.ErrorKind;
 import io.raftgraph.cypher.graph.Mutation;
 import io.raftgraph.cypher.transaction.Transaction;
 import io.raftgraph.cypher.value.VertexId;
+import io.raftgraph.graph.mutation.CypherConditions;
 import io.raftgraph.graph.mutation.FieldChecks;
 import io.raftgraph.graph.mutation.MutationValidator;
 import io.raftgraph.graph.store.Slice;
@@ -121,14 +122,23 @@ final class Commit {
     deadlineNs =
         api.getMonotonicTimeNs() + Math.max(budget.getRemainingTime().toNanos(), MIN_TIMEOUT_NS);
     parts.clear();
-    Collection<Map<Integer, Part>> phases = splitMutations(mutations, firstAttemptTimeMs);
+    LockRequests locks = new LockRequests(api, random.nextLong(), mutations);
+    Collection<Map<Integer, Part>> phases = splitMutations(mutations, locks, firstAttemptTimeMs);
     if (parts.size() > 1) {
       validateParts();
+    }
+    ErrorDetail refusal = locks.acquireLocks();
+    if (refusal != null) {
+      return refusal;
     }
     for (Map<Integer, Part> phase : phases) {
       sendPhase(phase.values());
       for (Part part : phase.values()) {
         if (part.error != null) {
+          // A part with an unknown outcome may still need its locks.
+          if (parts.stream().noneMatch(sent -> sent.state == State.UNKNOWN)) {
+            locks.releaseLocks();
+          }
           return part.error;
         }
       }
@@ -138,7 +148,7 @@ final class Commit {
 
   /** Returns each phase's parts by shard. */
   private Collection<Map<Integer, Part>> splitMutations(
-      List<Mutation> mutations, long firstAttemptTimeMs) {
+      List<Mutation> mutations, LockRequests locks, long firstAttemptTimeMs) {
     int[] shards =
         mutations.stream()
             .map(mutation -> Messages.toMessage(mutation.getDecidingVertex()))
@@ -148,22 +158,35 @@ final class Commit {
     Map<Integer, Map<Integer, Part>> phases = new TreeMap<>();
     for (int i = 0; i < shards.length; i++) {
       Mutation mutation = mutations.get(i);
+      if (mutation instanceof Mutation.LockPattern) {
+        continue;
+      }
       Part part =
           phases
               .computeIfAbsent(isAtomic ? 0 : getPhase(mutation), _ -> new TreeMap<>())
               .computeIfAbsent(shards[i], _ -> addPart(firstAttemptTimeMs));
       part.mutations.add(mutation);
       part.indexes.addInt(i);
-      part.request.addMutations(Messages.toMessage(mutation));
+      part.request.addMutations(createMessage(mutation, locks));
     }
     return phases.values();
+  }
+
+  private io.raftgraph.protocol.v1.Mutation createMessage(Mutation mutation, LockRequests locks) {
+    return switch (mutation) {
+      case Mutation.PutEdge put -> MutationMessages.toMessage(put, locks.findRelease(put.id()));
+      case Mutation.DeleteVertex delete
+          when api.getFeatureLevel() < CypherConditions.FEATURE_LEVEL ->
+          MutationMessages.toMessage(delete.withoutUnchangedEdges(), null);
+      default -> MutationMessages.toMessage(mutation, null);
+    };
   }
 
   private static int getPhase(Mutation mutation) {
     return switch (mutation) {
       case Mutation.DeleteEdge _ -> 0;
-      case Mutation.PutVertex _, Mutation.DeleteVertex _ -> 1;
-      case Mutation.PutEdge _ -> 2;
+      case Mutation.PutVertex _, Mutation.DeleteVertex _, Mutation.CheckVertex _ -> 1;
+      case Mutation.PutEdge _, Mutation.CheckEdge _, Mutation.LockPattern _ -> 2;
     };
   }
 
@@ -266,6 +289,7 @@ final class Commit {
           parts.stream()
               .filter(part -> part.state == state)
               .flatMap(part -> part.mutations.stream())
+              .filter(Mutation::isChange)
               .map(Commit::describeMutation)
               .distinct()
               .toList();
@@ -288,6 +312,7 @@ final class Commit {
       case Mutation.DeleteVertex _ -> "deleting " + node;
       case Mutation.PutEdge _ -> "writing relationships from " + node;
       case Mutation.DeleteEdge _ -> "deleting relationships from " + node;
+      default -> throw new IllegalArgumentException("a condition changes nothing");
     };
   }
 }

@@ -5,17 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import io.raftgraph.cypher.graph.Condition;
-import io.raftgraph.cypher.graph.Mutation;
 import io.raftgraph.cypher.transaction.StorableValues;
 import io.raftgraph.cypher.value.EdgeId;
 import io.raftgraph.cypher.value.VertexId;
 import io.raftgraph.protocol.Limits;
-import io.raftgraph.protocol.v1.DeleteEdge;
-import io.raftgraph.protocol.v1.DeleteVertex;
 import io.raftgraph.protocol.v1.Filter;
 import io.raftgraph.protocol.v1.Property;
-import io.raftgraph.protocol.v1.PutEdge;
-import io.raftgraph.protocol.v1.PutVertex;
 import io.raftgraph.protocol.v1.Value;
 import io.raftgraph.protocol.v1.ValueList;
 import java.io.UncheckedIOException;
@@ -71,47 +66,6 @@ final class Messages {
         .build();
   }
 
-  static io.raftgraph.protocol.v1.Mutation toMessage(Mutation mutation) {
-    var message = io.raftgraph.protocol.v1.Mutation.newBuilder();
-    switch (mutation) {
-      case Mutation.PutVertex put ->
-          message.setPutVertex(
-              PutVertex.newBuilder()
-                  .setVertex(toMessage(put.id()))
-                  .addAllProperties(toProperties(put.properties()))
-                  .setReplace(true)
-                  .setExpectedVersion(put.expectedVersion()));
-      case Mutation.PutEdge put -> {
-        PutEdge.Builder edge =
-            PutEdge.newBuilder()
-                .setSource(toMessage(put.id().source()))
-                .setLabel(put.id().label())
-                .setTarget(toMessage(put.id().target()))
-                .setKey(put.id().key())
-                .addAllProperties(toProperties(put.properties()))
-                .setReplace(true)
-                .setExpectedVersion(put.expectedVersion());
-        message.setPutEdge(
-            put.timestampMs() == null ? edge : edge.setTimestampMs(put.timestampMs()));
-      }
-      case Mutation.DeleteEdge delete ->
-          message.setDeleteEdge(
-              DeleteEdge.newBuilder()
-                  .setSource(toMessage(delete.id().source()))
-                  .setLabel(delete.id().label())
-                  .setTarget(toMessage(delete.id().target()))
-                  .setKey(delete.id().key())
-                  .setExpectedVersion(delete.expectedVersion()));
-      case Mutation.DeleteVertex delete ->
-          message.setDeleteVertex(
-              DeleteVertex.newBuilder()
-                  .setVertex(toMessage(delete.id()))
-                  .setIfNoEdges(!delete.detach())
-                  .setExpectedVersion(delete.expectedVersion()));
-    }
-    return message.build();
-  }
-
   /** Returns the conjunction of {@code conditions}, which are not empty. */
   static Filter toFilter(List<Condition> conditions) {
     List<Filter> filters = conditions.stream().map(Messages::toFilter).toList();
@@ -137,7 +91,7 @@ final class Messages {
     return filter.build();
   }
 
-  private static List<Property> toProperties(Map<String, Object> properties) {
+  static List<Property> toProperties(Map<String, Object> properties) {
     // The fields of a Value are those of a Property without its name.
     return properties.entrySet().stream()
         .map(

@@ -9,6 +9,7 @@ import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ApplySchemaRequest;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.WriteRequest;
+import java.security.SecureRandom;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +68,15 @@ public interface NativeApi {
   long getClusterTimeMs();
 
   int getShardCount();
+
+  int getFeatureLevel();
+
+  /** Returns random bytes that may become the cluster's secret. */
+  default byte[] createSecret() {
+    byte[] secret = new byte[32];
+    new SecureRandom().nextBytes(secret);
+    return secret;
+  }
 
   /** Returns the newest schema that the node knows, which may be outdated. */
   CompiledSchema getCachedSchema();

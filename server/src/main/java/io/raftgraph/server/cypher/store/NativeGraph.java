@@ -1,5 +1,6 @@
 package io.raftgraph.server.cypher.store;
 
+import com.google.protobuf.ByteString;
 import io.raftgraph.cypher.budget.Budget;
 import io.raftgraph.cypher.graph.Condition;
 import io.raftgraph.cypher.graph.Expansion;
@@ -16,6 +17,8 @@ import io.raftgraph.cypher.value.Direction;
 import io.raftgraph.cypher.value.Edge;
 import io.raftgraph.cypher.value.EdgeId;
 import io.raftgraph.cypher.value.VertexId;
+import io.raftgraph.engine.wire.proto.ClusterSecretRequest;
+import io.raftgraph.engine.wire.proto.ClusterSecretResponse;
 import io.raftgraph.protocol.ShardRouting;
 import io.raftgraph.protocol.v1.Degree;
 import io.raftgraph.protocol.v1.GetRequest;
@@ -42,6 +45,7 @@ public final class NativeGraph implements Graph {
   private final ReadClient client;
   private final SchemaNames schemaNames;
   private final RandomGenerator random;
+  private byte @Nullable [] secret;
 
   /** {@code random} generates request ids, so it must differ between transactions and nodes. */
   public NativeGraph(NativeApi api, TransactionOptions options, RandomGenerator random) {
@@ -218,6 +222,20 @@ public final class NativeGraph implements Graph {
   @Override
   public void changeIndexes(List<IndexCommand> commands, Budget budget) {
     new IndexCatalog(api, client).applyCommands(commands, budget);
+  }
+
+  @Override
+  public byte[] getSecret(Budget budget) {
+    if (secret == null) {
+      var request =
+          ClusterSecretRequest.newBuilder().setCandidate(ByteString.copyFrom(api.createSecret()));
+      secret =
+          Messages.parseResponse(
+                  client.read(request.build(), budget), ClusterSecretResponse.parser())
+              .getSecret()
+              .toByteArray();
+    }
+    return secret;
   }
 
   @Override

@@ -7,6 +7,7 @@ import io.raftgraph.cypher.graph.PropertySelection;
 import io.raftgraph.cypher.session.TransactionOptions;
 import io.raftgraph.engine.wire.proto.AwaitMirrorsRequest;
 import io.raftgraph.engine.wire.proto.AwaitMirrorsResponse;
+import io.raftgraph.engine.wire.proto.ClusterSecretRequest;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.Consistency;
 import io.raftgraph.protocol.v1.GetRequest;
@@ -159,7 +160,9 @@ final class ReadClient {
   }
 
   private void recordLag(MessageLite request, byte[] response) {
-    if (!readsFollowers() || request instanceof GetSchemaRequest) {
+    if (!readsFollowers()
+        || request instanceof GetSchemaRequest
+        || request instanceof ClusterSecretRequest) {
       return;
     }
     WireReader input = new WireReader(response);

@@ -11,11 +11,16 @@ import io.raftgraph.protocol.v1.WriteRequest;
 import io.raftgraph.testing.cypher.fake.ClusterStore;
 import io.raftgraph.testing.cypher.fake.TestDatabase;
 import io.raftgraph.testing.simulation.BlockingCluster;
+import io.raftgraph.testing.simulation.SimulatedApi;
 import java.lang.reflect.Proxy;
+import java.time.Duration;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,6 +33,10 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class ConcurrentWriteTest {
   private static final String ENDPOINTS = "MERGE (a:n {key: 'a'}) MERGE (b:n {key: 'b'}) ";
+
+  /** Unlike {@link #ENDPOINTS}, these are in different shards. */
+  private static final String REMOTE_ENDPOINTS = "MERGE (a:n {key: 'a'}) MERGE (b:n {key: 'c'}) ";
+
   private static final String COUNT_RUNS = " SET e.x = coalesce(e.x, 0) + 1";
 
   private final ClusterStore store = new ClusterStore(BlockingCluster.SHARD_COUNT);
@@ -209,47 +218,123 @@ class ConcurrentWriteTest {
     assertThat(store.getAllVertices()).hasSize(9);
   }
 
-  /** An expected failure: the two edges are decided by different vertices. */
-  @Test
-  void undirectedMergesFromOppositeEndsCreateTwoEdges() {
-    partial.run(ENDPOINTS);
-    Transaction first = database.begin(false);
-    database.query(first, ENDPOINTS + "MERGE (a)-[:e]-(b)");
-    database.run(ENDPOINTS + "MERGE (b)-[:e]-(a)");
-    first.commit(TestDatabase.createBudget());
-
-    assertThat(store.getAllEdges()).hasSize(2);
+  @ParameterizedTest
+  @ValueSource(strings = {"", " {kind: 1}", " {key: 'k'}"})
+  void undirectedMergesFromOppositeEndsCreateOneEdge(String properties) {
+    for (String endpoints : List.of(ENDPOINTS, REMOTE_ENDPOINTS)) {
+      checkInterleavings(
+          endpoints,
+          endpoints + "MERGE (a)-[e:e" + properties + "]-(b)" + COUNT_RUNS,
+          endpoints + "MERGE (b)-[e:e" + properties + "]-(a)" + COUNT_RUNS,
+          "MATCH (:n {key: 'a'})-[e:e]-() RETURN e.x");
+    }
   }
 
-  /** An expected failure: the deletion frees a key that the first transaction has passed over. */
+  /** The deletion frees a key that the other transaction has passed over. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"(e:m {kind: 1}) | (e:m)", "(a)-[e:e {kind: 1}]->(b) | (:n)-[e:e]->()"})
+  void mergesCreateOneElementWhileAFormerMatchIsDeleted(String pattern, String anyElement) {
+    String merge = ENDPOINTS + "MERGE " + pattern;
+    String deletion = "MATCH " + anyElement + " WHERE e.kind = 2 DELETE e";
+    String countQuery = "MATCH " + anyElement + " WHERE e.kind = 1 RETURN e.x";
+    String text = merge + COUNT_RUNS;
+    checkInterleavings(merge + " SET e.kind = 2", text, List.of(deletion, text), countQuery);
+    checkInterleavings(merge + " SET e.kind = 2", text, List.of(text, deletion), countQuery);
+  }
+
+  /**
+   * An expected failure: the key that the first merge has chosen is taken, passed over and freed
+   * again before its commit, and an absent element has no version that would show this.
+   */
   @Test
-  void deletionOfAChangedNodeBetweenTwoMergesCreatesTwoNodes() {
-    database.run("MERGE (n:n {email: 'a'}) SET n.email = 'b'");
+  void keyThatIsTakenAndFreedDuringAMergeCausesASecondNode() {
     Transaction first = database.begin(false);
     database.query(first, "MERGE (:n {email: 'a'})");
-    database.run("MATCH (n:n {email: 'b'}) DELETE n");
+    database.run("MERGE (n:n {email: 'a'}) SET n.email = 'b'");
     database.run("MERGE (:n {email: 'a'})");
+    database.run("MATCH (n:n {email: 'b'}) DELETE n");
     first.commit(TestDatabase.createBudget());
 
     assertThat(store.getAllVertices()).hasSize(2);
   }
 
-  /** An expected failure: the node of the first commit is written, but not yet its edge. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(a)-[:e]->(:m {x: 1})",
+        "(a)<-[:e]-(:m {x: 1})",
+        "(a)-[:e]->(:m {x: 1})-[:e]->(b)"
+      })
+  void mergeBesideAHalfWrittenPathCreatesNoSecondNode(String pattern) {
+    String text = REMOTE_ENDPOINTS + "MERGE " + pattern;
+    for (int writeIndex = 0; writeIndex < 4; writeIndex++) {
+      store.deleteAll();
+      partial.run(REMOTE_ENDPOINTS);
+      AtomicInteger remainingCount = new AtomicInteger(writeIndex);
+      store.api.setBeforeBatch(
+          requests -> {
+            if (requests.getFirst() instanceof WriteRequest
+                && remainingCount.getAndDecrement() == 0) {
+              var _ = tryRun(partial, text);
+            }
+          });
+
+      var _ = tryRun(partial, text);
+
+      store.api.setBeforeBatch(_ -> {});
+      assertThat(database.queryText("MATCH (m:m) RETURN count(m)")).isEqualTo("[[1]]");
+    }
+  }
+
+  /** The first merge stalls after its checks, until its lease has ended. */
   @Test
-  void mergeBesideAHalfWrittenPathCreatesASecondNode() {
-    String text = "MATCH (a:n {key: 'a'}) MERGE (a)-[:e]->(:m {x: 1})";
-    partial.run(ENDPOINTS);
+  void mergeThatHasLostItsLockFails() {
+    partial.run(REMOTE_ENDPOINTS);
     AtomicInteger writeCount = new AtomicInteger();
     store.api.setBeforeBatch(
         requests -> {
-          if (requests.getFirst() instanceof WriteRequest && writeCount.incrementAndGet() == 2) {
-            partial.run(text);
+          if (requests.getFirst() instanceof WriteRequest && writeCount.incrementAndGet() == 3) {
+            store.cluster.runFor(Duration.ofSeconds(6));
+            database.run(REMOTE_ENDPOINTS + "MERGE (b)-[:e]-(a)");
           }
         });
 
-    partial.run(text);
+    assertThat(tryRun(database, REMOTE_ENDPOINTS + "MERGE (a)-[:e]-(b)")).isFalse();
+    assertThat(store.getAllEdges()).hasSize(1);
+  }
 
-    assertThat(database.queryText("MATCH (m:m) RETURN count(m)")).isEqualTo("[[2]]");
+  @Test
+  void derivedKeysDependOnTheSecretOfTheCluster() {
+    String text =
+        "MERGE (c:card {pan: '4111'}) MERGE (c)-[:e]->(c) MERGE (c)-[:e {pan: '4111'}]->(c)";
+    database.run(text);
+    try (BlockingCluster other = new BlockingCluster(1, Map.of())) {
+      // A node's id is its candidate for the secret.
+      ClusterStore second = new ClusterStore(new SimulatedApi(other, 2));
+      ClusterStore third = new ClusterStore(new SimulatedApi(other, 3), 3);
+      Transaction transaction = new TestDatabase(third, true, false).begin(false);
+      other.runConcurrently(
+          List.of(
+              () -> new TestDatabase(second, true, false).run(text),
+              () -> database.query(transaction, text)));
+
+      assertThat(
+              TestDatabase.catchError(() -> transaction.commit(TestDatabase.createBudget()))
+                  .getKind())
+          .isEqualTo(ErrorKind.WRITE_CONFLICT);
+      assertThat(listDerivedKeys(second))
+          .hasSize(2)
+          .doesNotContainAnyElementsOf(listDerivedKeys(store));
+    }
+  }
+
+  private static List<String> listDerivedKeys(ClusterStore source) {
+    return source.getAllEdges().stream()
+        .filter(edge -> !edge.id().key().isEmpty())
+        .flatMap(edge -> Stream.of(edge.id().key(), edge.id().source().key()))
+        .toList();
   }
 
   private void checkInterleavings(String setup, String text) {
@@ -261,18 +346,30 @@ class ConcurrentWriteTest {
   }
 
   private void checkInterleavings(String setup, String text, String secondText, String countQuery) {
+    checkInterleavings(setup, text, List.of(secondText), countQuery);
+  }
+
+  /** A statement of {@code otherTexts} that meets a lock of the first runs again after that. */
+  private void checkInterleavings(
+      String setup, String text, List<String> otherTexts, String countQuery) {
     for (int batchIndex = 0; ; batchIndex++) {
       store.deleteAll();
       partial.run(setup);
       AtomicInteger remainingCount = new AtomicInteger(batchIndex);
+      List<String> refusedTexts = new ArrayList<>();
       store.api.setBeforeBatch(
           _ -> {
             if (remainingCount.getAndDecrement() == 0) {
-              database.run(secondText);
+              otherTexts.stream()
+                  .filter(other -> !tryRun(database, other))
+                  .forEach(refusedTexts::add);
             }
           });
-      runWithRetry(text);
+      if (!tryRun(database, text)) {
+        database.run(text);
+      }
       store.api.setBeforeBatch(_ -> {});
+      refusedTexts.forEach(database::run);
       if (remainingCount.get() >= 0) {
         assertThat(batchIndex).isGreaterThan(1);
         return;
@@ -283,12 +380,14 @@ class ConcurrentWriteTest {
     }
   }
 
-  private void runWithRetry(String text) {
+  /** Returns false after a conflict. */
+  private static boolean tryRun(TestDatabase client, String text) {
     try {
-      database.run(text);
+      client.run(text);
+      return true;
     } catch (CypherException e) {
       assertThat(e.getKind()).as(e.getMessage()).isEqualTo(ErrorKind.WRITE_CONFLICT);
-      database.run(text);
+      return false;
     }
   }
 }

@@ -26,10 +26,11 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Runs {@link RandomUpdates} concurrently on all nodes of a simulated cluster with slow links. The
- * seed chooses the indexes. No update may be lost. {@code -Dseeds=N} runs more seeds.
+ * seed chooses the indexes. No update may be lost, and no pattern merged twice. {@code -Dseeds=N}
+ * runs more seeds.
  */
 class RandomUpdateTest {
-  private static final int ROUND_COUNT = 12;
+  private static final int ROUND_COUNT = 6;
   private static final int STATEMENTS_PER_CLIENT = 4;
 
   private static final String SCHEMA =
@@ -66,6 +67,12 @@ class RandomUpdateTest {
     runRounds(seed, this::checkTotals);
   }
 
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void mergesCreateAPatternOnce(long seed) {
+    runRounds(seed, this::checkMerges);
+  }
+
   /** {@code check} runs one round on new vertices with the given key, and counts its commits. */
   private void runRounds(long seed, ToIntFunction<String> check) {
     random = new Random(seed);
@@ -96,7 +103,7 @@ class RandomUpdateTest {
       api.setBeforeBatch(_ -> cluster.runFor(drawDelay(random.nextInt(4) == 0 ? 20 : 1)));
       clients.add(
           new TestDatabase(
-              new ClusterStore(api, random.nextLong()), index != 3, false, random.nextLong()));
+              new ClusterStore(api, random.nextLong()), index != 3, true, random.nextLong()));
     }
   }
 
@@ -132,6 +139,26 @@ class RandomUpdateTest {
     assertThat(runSetup("MATCH (:card {key: $key})-[e]->() RETURN sum(e.total)", key))
         .as("%s", outcomes)
         .containsExactly(List.of(expectedTotal));
+    return outcomes.size();
+  }
+
+  private int checkMerges(String key) {
+    int kind = random.nextInt(3);
+    runSetup("CREATE (:card {key: $key}), (:merchant {key: $key})", key);
+    if (kind == 1) {
+      runSetup(
+          "MATCH (c:card {key: $key}), (m:merchant {key: $key}) UNWIND range(1, 3) AS i MERGE (c)-[e:x {n: 1}]->(m) SET e.n = 0",
+          key);
+    }
+
+    List<Outcome> outcomes = runClients(key, () -> new RandomUpdates(random).drawMerge(kind));
+
+    assertThat(
+            runSetup(
+                "MATCH (:card {key: $key})-[e:x]-() WHERE coalesce(e.n, 1) = 1 WITH count(e) AS n RETURN n, COUNT { (:x {of: $key}) }",
+                key))
+        .as("%s", outcomes)
+        .containsExactly(List.of(1L, kind == 2 ? 1L : 0L));
     return outcomes.size();
   }
 

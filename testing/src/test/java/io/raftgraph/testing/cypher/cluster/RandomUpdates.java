@@ -64,11 +64,31 @@ record RandomUpdates(Random random) {
         start + " MATCH MERCHANT " + drawElement(TOTAL_READS), drawElement(TOTAL_WRITES));
   }
 
+  /**
+   * Merges the same pattern of {@code kind} 0 to 2 in any spelling, or deletes an element that has
+   * one of that pattern's keys and does not match it.
+   */
+  String drawMerge(int kind) {
+    List<String> clauses =
+        switch (kind) {
+          case 0 -> List.of("MERGE (c)-[:x]-(m)", "MERGE (m)-[:x]-(c)");
+          case 1 ->
+              List.of(
+                  "MERGE (c)-[:x {n: 1}]->(m)",
+                  "MERGE (m)<-[:x {n: 1}]-(c)",
+                  "MATCH (c)-[e:x {n: 0}]->(m) WITH e LIMIT 1 DELETE e");
+          default -> List.of("MERGE (c)-[:x]->(:x {of: $key})", "MERGE (:x {of: $key})<-[:x]-(c)");
+        };
+    return "MATCH (c:card {key: $key}), %s %s RETURN 0".formatted(MERCHANT, drawElement(clauses));
+  }
+
   /** Deletes the edge {@code owes}, alone or with its card, and returns its total. */
   String drawSettlement() {
     String pattern =
         drawElement(List.of("(c:card {key: $key})-[e:owes]->(m)", "MERCHANT<-[e:owes]-(c)"));
-    String deletion = drawElement(List.of("DELETE e", "DETACH DELETE e, c"));
+    String deletion =
+        drawElement(
+            List.of("DELETE e", "DETACH DELETE c", "DETACH DELETE c, e", "DETACH DELETE e, c"));
     return "MATCH %s WITH c, e, e.total AS n %s RETURN n"
         .formatted(pattern.replace("MERCHANT", MERCHANT), deletion);
   }

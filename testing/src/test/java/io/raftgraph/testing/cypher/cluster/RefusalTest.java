@@ -188,6 +188,11 @@ class RefusalTest {
     }
 
     @Override
+    public int getFeatureLevel() {
+      return store.api.getFeatureLevel();
+    }
+
+    @Override
     public CompiledSchema getCachedSchema() {
       return store.api.getCachedSchema();
     }

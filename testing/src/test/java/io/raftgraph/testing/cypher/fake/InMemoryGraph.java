@@ -224,6 +224,11 @@ public final class InMemoryGraph implements Graph, TestStore {
   }
 
   @Override
+  public byte[] getSecret(Budget budget) {
+    return new byte[] {1};
+  }
+
+  @Override
   public int getShard(VertexId id) {
     return 0;
   }
@@ -260,6 +265,13 @@ public final class InMemoryGraph implements Graph, TestStore {
           checkVersion(
               newVertices.put(put.id(), new Vertex(put.id(), put.properties(), version)),
               put.expectedVersion());
+      case Mutation.CheckVertex check ->
+          checkVersion(newVertices.get(check.id()), check.expectedVersion());
+      case Mutation.CheckEdge check ->
+          checkVersion(newEdges.get(check.id()), check.expectedVersion());
+      case Mutation.LockPattern lock ->
+          lock.checks()
+              .forEach(check -> checkVersion(newEdges.get(check.id()), check.expectedVersion()));
       case Mutation.DeleteEdge delete ->
           checkVersion(newEdges.remove(delete.id()), delete.expectedVersion());
       case Mutation.PutEdge put -> {

@@ -1,0 +1,55 @@
+package io.raftgraph.graph.state;
+
+import io.raftgraph.graph.mutation.Rejection;
+import io.raftgraph.graph.mutation.Rejection.RejectedException;
+import io.raftgraph.protocol.v1.MergeLock;
+import java.util.LinkedHashMap;
+
+/**
+ * The {@link MergeLock}s of one leader. They are only in its memory, and an action is not undone
+ * with its request. Losing a lock is safe, because its holder's write then fails.
+ */
+final class MergeLocks {
+  /** After this time, a holder that may have crashed no longer blocks others. */
+  private static final long LEASE_MS = 5000;
+
+  /** More than one transaction can hold. */
+  private static final int MAX_LOCK_COUNT = 1 << 14;
+
+  private record Lease(long holder, long endMs) {}
+
+  /** By name, oldest first. */
+  private LinkedHashMap<Long, Lease> leases = new LinkedHashMap<>();
+
+  /**
+   * @throws RejectedException if the caller must roll back the request
+   */
+  void applyAction(MergeLock lock, long nowMs) {
+    Lease lease = leases.get(lock.getName());
+    boolean isOwn = lease != null && lease.holder() == lock.getHolder();
+    boolean isHeldByOther = lease != null && !isOwn && nowMs < lease.endMs();
+    boolean isRefused =
+        switch (lock.getAction()) {
+          case ACQUIRE -> isHeldByOther;
+          // Of two holders that break each other's locks, the higher one goes on.
+          case BREAK -> isHeldByOther && lease != null && lease.holder() > lock.getHolder();
+          case RELEASE, UNRECOGNIZED -> !isOwn;
+          case ABANDON -> false;
+        };
+    if (isRefused) {
+      throw new RejectedException(Rejection.LOCK_NOT_HELD);
+    }
+    if (isOwn || lock.getAction() != MergeLock.Action.ABANDON) {
+      leases.remove(lock.getName());
+    }
+    if (lock.getAction() == MergeLock.Action.ACQUIRE) {
+      leases.put(lock.getName(), new Lease(lock.getHolder(), nowMs + LEASE_MS));
+      if (leases.size() > MAX_LOCK_COUNT) {
+        leases.pollFirstEntry();
+      }
+    } else if (leases.isEmpty()) {
+      // The map would keep the capacity of its largest transaction.
+      leases = new LinkedHashMap<>();
+    }
+  }
+}

@@ -1,0 +1,64 @@
+# What a Cypher commit expects
+
+## Problem
+
+An independent tester (model) showed five ways to lose an update without a fault. The worst left 83 of 100 cards above their spending limit.
+Each commit expected the version of one read of the element, and the plan decided which read that was. A vertex could be read after its edges,
+a pushed filter or an absent edge left no version, a batch forgot the versions of its input, and `DETACH DELETE` expected nothing of the edges.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Fix each plan: read anchors early, record more versions | Tried in 0.4.0 for edges (`EdgeVersions`). It cannot cover a read that returned nothing |
+| Each response reports its shard's sequence, and a write fails if the element's version exceeds that of the statement's first read | Not built. A deleted element has no version, an in half counts in another shard's sequence and lags, and every response would change. A long statement would also fail for changes that it never looked at |
+| **Keep the reads, and compare them with the state that the commit expects** | Needs no format change except for `DETACH DELETE`, and is exact for absent and filtered elements |
+
+## The rule
+
+The commit expects one stored state of each written element. Each read of the statement that could have seen that element must have had the result
+that it has in this state: it returned that version, or it omitted the element and would omit it now. `ReadValidator` checks that at the first write.
+
+| Read | Kept as |
+|---|---|
+| An edge by its identity | Its version, or 0 |
+| An expansion | Its selection, the timestamp at which a limit cut it, and a hash and version per returned edge |
+| A scan or an index lookup that ran to its end | Its conditions, and the hashes of its vertices |
+| A vertex | The statement's cache. After a batch, a fingerprint |
+
+A vertex also stands for its out edges, because the cookbook's spending limit writes the payer to serialize payments. So a statement that may change
+a vertex reads each vertex before it expands it. That was not enough: the seeded check has spellings that read the same edges at their target, where
+they lag. `InHalfCheck` repeats such reads at the written vertex.
+
+`DETACH DELETE` writes edges without naming them. Explicit deletes would cover only out edges, and at most 10,000. A digest of all edges fails when
+two neighbors are detached together, since one cascade changes the other's list. The chosen condition, `if_edges_unchanged`, has the highest version
+that was read from each source shard: any later put exceeds it, and a delete does not. The check then found that an edge could still be updated
+between the start of the cascade and its step. A mutation with `expected_version` now waits for that deletion.
+
+## Batches
+
+Keeping every version for the whole statement was the obvious fix. It would make `MATCH (a:account) CALL (a) { SET a.tier = 1 } IN TRANSACTIONS`
+fail on any live graph. So the reads inside a batch end with it, and of the input's vertices only a hash of the properties that were used is kept.
+The version counts only if the statement has read the vertex's edges or all its properties.
+
+## Cost
+
+| Statement | Cost |
+|---|---|
+| Changes a vertex | One batched read of the vertices that it expands and has not read yet. One more expansion if it has read a written vertex's out edges at their targets |
+| Changes edges | 48 bytes of its memory limit per edge that a read returns, so about a million edges. `COUNT {}` reads the edges instead of the degree |
+| `DETACH DELETE` after a match of the vertex's edges | Refused if the matched lists have more than 32,768 edges |
+| Writes with `consistency: FOLLOWER` | Uses leader reads |
+| A keyed `MERGE` of a payment, as in the manual | No further request |
+
+A write by `MERGE` of a vertex that is one of several edge sources in a non-atomic commit still has no condition, if it has only its key and no
+`ON CREATE` or `ON MATCH`. With one, parallel loads of overlapping rows would fail each other's batches.
+
+## Leads
+
+| Lead | Result |
+|---|---|
+| `TieReader` returns an edge twice that moves to the tie | Reproduced and fixed |
+| A spending limit with follower reads pairs a new version with an old sum | Fixed by leader reads |
+| A hub's pages return an edge twice that is deleted and put again with an older timestamp | Not a wrong answer: those are two relationships, and reads that share no snapshot may see both, as they would with two keys |
+| A vertex that the cache evicts is read again in another state | Remains, with or without pushdown, once a statement has read more than a quarter of its memory limit in vertices. The manual says so |

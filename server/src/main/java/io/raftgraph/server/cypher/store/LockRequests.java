@@ -1,0 +1,133 @@
+package io.raftgraph.server.cypher.store;
+
+import io.raftgraph.cypher.graph.Mutation;
+import io.raftgraph.cypher.value.EdgeId;
+import io.raftgraph.graph.mutation.CypherConditions;
+import io.raftgraph.protocol.Errors;
+import io.raftgraph.protocol.ShardRouting;
+import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.v1.ErrorDetail;
+import io.raftgraph.protocol.v1.MergeLock;
+import io.raftgraph.protocol.v1.WriteRequest;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The requests that precede one attempt of a commit with {@link Mutation.LockPattern}s. They change
+ * no element.
+ *
+ * <ol>
+ *   <li>Each lock is acquired in the shards that will decide its new edges.
+ *   <li>Its checks are evaluated. In another shard, that breaks the lock of a concurrent holder.
+ *   <li>The put of an edge releases the lock, and fails if that was lost.
+ * </ol>
+ *
+ * Of two commits that each check the edge which the other puts, one finds that edge or has lost its
+ * lock: otherwise each would have broken the other's lock before the other acquired it.
+ */
+final class LockRequests {
+  private static final int TIMEOUT_MS = 3000;
+
+  private record ShardLock(int shard, long name) {}
+
+  private final NativeApi api;
+  private final long holder;
+
+  // By shard.
+  private final Map<Integer, WriteRequest.Builder> acquisitions = new TreeMap<>();
+  private final Map<Integer, WriteRequest.Builder> remoteChecks = new TreeMap<>();
+  private final Map<Integer, WriteRequest.Builder> releases = new TreeMap<>();
+
+  private final Set<ShardLock> locks = new HashSet<>();
+  private final Map<EdgeId, MergeLock> releasesByEdge = new HashMap<>();
+
+  /** {@code holder} must be random. */
+  LockRequests(NativeApi api, long holder, List<Mutation> mutations) {
+    this.api = api;
+    this.holder = holder | 1;
+    for (Mutation mutation : mutations) {
+      if (mutation instanceof Mutation.LockPattern lock
+          && api.getFeatureLevel() >= CypherConditions.FEATURE_LEVEL) {
+        addLock(lock);
+      }
+    }
+  }
+
+  /** Returns the first error, after which nothing is held. */
+  @Nullable ErrorDetail acquireLocks() {
+    ErrorDetail error = sendRequests(acquisitions);
+    error = error != null ? error : sendRequests(remoteChecks);
+    if (error == null) {
+      return null;
+    }
+    releaseLocks();
+    return error.getCode() == ErrorCode.OUTCOME_UNKNOWN
+            || error.getCode() == ErrorCode.PARTIALLY_APPLIED
+        ? Errors.createDetail(ErrorCode.UNAVAILABLE, "a shard has not granted the lock of a MERGE")
+        : error;
+  }
+
+  /** Spares the next attempt the wait for the end of the leases. */
+  void releaseLocks() {
+    var _ = sendRequests(releases);
+  }
+
+  /** Returns the action for the put of {@code edge}, if it has one. */
+  @Nullable MergeLock findRelease(EdgeId edge) {
+    return releasesByEdge.get(edge);
+  }
+
+  private void addLock(Mutation.LockPattern lock) {
+    for (Mutation.CheckEdge edge : lock.newEdges()) {
+      int shard = getShard(edge);
+      if (locks.add(new ShardLock(shard, lock.name()))) {
+        addCheck(acquisitions, edge, createAction(lock, MergeLock.Action.ACQUIRE));
+        releasesByEdge.put(edge.id(), createAction(lock, MergeLock.Action.RELEASE));
+        addCheck(releases, edge, createAction(lock, MergeLock.Action.ABANDON));
+      }
+    }
+    for (Mutation.CheckEdge edge : lock.checks()) {
+      if (locks.contains(new ShardLock(getShard(edge), lock.name()))) {
+        addCheck(acquisitions, edge, null);
+      } else {
+        addCheck(remoteChecks, edge, createAction(lock, MergeLock.Action.BREAK));
+      }
+    }
+  }
+
+  private MergeLock createAction(Mutation.LockPattern lock, MergeLock.Action action) {
+    return MergeLock.newBuilder().setAction(action).setName(lock.name()).setHolder(holder).build();
+  }
+
+  private void addCheck(
+      Map<Integer, WriteRequest.Builder> requests,
+      Mutation.CheckEdge edge,
+      @Nullable MergeLock action) {
+    requests
+        .computeIfAbsent(
+            getShard(edge),
+            _ -> WriteRequest.newBuilder().setAllowPartial(true).setTimeoutMs(TIMEOUT_MS))
+        .addMutations(MutationMessages.toMessage(edge, action));
+  }
+
+  private int getShard(Mutation.CheckEdge edge) {
+    return ShardRouting.getShard(Messages.toMessage(edge.id().source()), api.getShardCount());
+  }
+
+  private @Nullable ErrorDetail sendRequests(Map<Integer, WriteRequest.Builder> requests) {
+    if (!requests.isEmpty()) {
+      for (NativeApi.Reply reply :
+          api.writeAll(requests.values().stream().map(WriteRequest.Builder::build).toList())) {
+        if (reply.error() != null) {
+          return reply.error();
+        }
+      }
+    }
+    return null;
+  }
+}
