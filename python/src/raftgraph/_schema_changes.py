@@ -26,7 +26,7 @@ async def apply_schema(
             response = await send_call(request)
             last_response_time = time.monotonic()
         except RaftGraphError as error:
-            if error.code == "CONDITION_FAILED":
+            if error.code in ("CONDITION_FAILED", "PARTIALLY_APPLIED"):
                 raise
             if is_last_attempt:
                 raise RaftGraphError("OUTCOME_UNKNOWN", error.message) from None

@@ -156,14 +156,18 @@ final class ApplyOperation {
     SchemaState state = progress.state();
     if (state.version() >= revision && schema.equals(state.accepted())) {
       stage = Stage.ACCEPTED;
+      revision = state.version();
     }
-    // A later change may have built on this one, so an accepted change never fails as replaced.
+    // A later change may have built on this one, so an accepted change never fails as not applied.
     boolean isAccepted = stage == Stage.ACCEPTED && state.version() >= revision;
     if (state.refusedRevision() == revision && revision != 0) {
       context.fail(createRefusal(progress.violations()));
+    } else if (isAccepted && !state.accepted().implies(schema)) {
+      context.fail(
+          ErrorCode.PARTIALLY_APPLIED,
+          "this schema was accepted, but a concurrent apply has since replaced it; read the schema");
     } else if (isAccepted && progress.isEnforced()) {
-      IndexStates.query(
-          loop, state.accepted().getIndexLayout(), states -> onIndexStates(state, states));
+      IndexStates.query(loop, state.accepted().getIndexLayout(), this::onIndexStates);
     } else if (!isAccepted && !schema.equals(state.candidate())) {
       failAsReplaced(state);
     } else if (context.isCancelled()) {
@@ -193,7 +197,7 @@ final class ApplyOperation {
   }
 
   /** {@code states} are those of the index nodes, by node id. */
-  private void onIndexStates(SchemaState state, Map<Integer, TraversalIndexStatus.State> states) {
+  private void onIndexStates(Map<Integer, TraversalIndexStatus.State> states) {
     if (states.containsValue(TraversalIndexStatus.State.MEMORY_LIMIT)) {
       states.values().retainAll(Set.of(TraversalIndexStatus.State.MEMORY_LIMIT));
       context.fail(
@@ -201,7 +205,8 @@ final class ApplyOperation {
           "the schema is in force, but its traversal_index needs more than index.memory.size on the nodes %s, which read the shards instead, while other index nodes keep their earlier index; raise that setting, or declare less"
               .formatted(states.keySet()));
     } else if (!states.containsValue(TraversalIndexStatus.State.BUILDING)) {
-      context.respond(ApplySchemaResponse.newBuilder().setVersion(state.version()).build());
+      // A later version would let the client's next expected_version discard that change.
+      context.respond(ApplySchemaResponse.newBuilder().setVersion(revision).build());
     } else if (context.isCancelled()) {
       context.fail(ErrorCode.OUTCOME_UNKNOWN, "the request was cancelled");
     } else {

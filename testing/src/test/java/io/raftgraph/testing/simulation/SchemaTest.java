@@ -221,20 +221,37 @@ final class SchemaTest {
 
   @Test
   void acceptedChangeSucceedsAlthoughALaterOneFollowsIt() {
+    ApplySchemaRequest poll = acceptWithoutWaiting("{'vertices': {'account': {'indexes': ['a']}}}");
+    long version = getSchema().getVersion();
+
+    applySchema(parseSchema("{'vertices': {'account': {'indexes': ['a', 'b']}}}"));
+
+    assertThat(cluster.call(poll, ApplySchemaResponse.parser()).getVersion()).isEqualTo(version);
+  }
+
+  @Test
+  void acceptedChangeThatIsNoLongerEnforcedIsPartiallyApplied() {
+    applySchema(STRICT);
+    ApplySchemaRequest poll =
+        acceptWithoutWaiting(
+            "{" + DECLARATIONS.replace("'account': {", "'account': {'indexes': ['risk'], ") + "}");
+
+    applySchema(Schema.getDefaultInstance());
+
+    assertThatThrownBy(() -> cluster.call(poll, ApplySchemaResponse.parser()))
+        .hasMessageStartingWith("PARTIALLY_APPLIED");
+  }
+
+  /** Starts a change that builds an index, and returns the request that waits for it. */
+  private ApplySchemaRequest acceptWithoutWaiting(String schema) {
     putPayments();
-    Schema first = parseSchema("{'vertices': {'account': {'indexes': ['a']}}}");
     ApplySchemaRequest.Builder request =
-        ApplySchemaRequest.newBuilder().setSchema(first).setWaitMs(0);
+        ApplySchemaRequest.newBuilder().setSchema(parseSchema(schema)).setWaitMs(0);
     cluster.stallBackgroundTasks(true);
     ApplySchemaResponse pending = cluster.call(request.build(), ApplySchemaResponse.parser());
     assertThat(pending.hasPendingChange()).isTrue();
     cluster.stallBackgroundTasks(false);
-
-    long version = applySchema(parseSchema("{'vertices': {'account': {'indexes': ['a', 'b']}}}"));
-
-    request.clearWaitMs().setPendingChange(pending.getPendingChange());
-    assertThat(cluster.call(request.build(), ApplySchemaResponse.parser()).getVersion())
-        .isEqualTo(version);
+    return request.clearWaitMs().setPendingChange(pending.getPendingChange()).build();
   }
 
   @Test
