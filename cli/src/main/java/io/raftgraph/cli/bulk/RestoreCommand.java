@@ -161,6 +161,9 @@ public final class RestoreCommand implements Callable<Integer> {
         followArchive(new Standby(store, restorer), steps);
         return;
       }
+      if (until.timeMs == null) {
+        restorer.requireCurrentArchive(store);
+      }
       if (isPromotion && until.timeMs == null) {
         requireStoppedPrimary(store);
         // Until it is fenced, the standby may pass any point of an archive that still grows.

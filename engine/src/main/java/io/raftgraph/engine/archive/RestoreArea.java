@@ -110,6 +110,7 @@ public final class RestoreArea implements AutoCloseable {
               DescribeRestoreResponse.newBuilder()
                   .setClusterId(state.getClusterId())
                   .setChainId(state.getChainId())
+                  .setChainNumber(state.getChainNumber())
                   .setRunNumber(state.getRunNumber())
                   .addAllNodes(state.getNodesList());
           shards.values().stream()
@@ -156,6 +157,7 @@ public final class RestoreArea implements AutoCloseable {
                       Math.max(
                           request.getRunNumber(),
                           request.getAssignsRunNumber() ? state.getRunNumber() + 1 : 0))
+                  .setChainNumber(request.getChainNumber())
                   .addAllNodes(request.getNodesList())
                   .setRefusesStandby(!request.getIsStandby())
                   .build());

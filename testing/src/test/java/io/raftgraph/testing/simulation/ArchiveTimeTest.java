@@ -1,5 +1,7 @@
 package io.raftgraph.testing.simulation;
 
+import org.junit.jupiter.api.Test;
+import io.raftgraph.testing.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raftgraph.bulk.BulkException;
@@ -44,6 +46,8 @@ class ArchiveTimeTest {
   private record Period(long startMs, long endMs) {}
 
   private static final int SHARD_COUNT = 2;
+  private static final Archiver.Options OPTIONS =
+ new Archiver.Options(Duration.ofDays(9), Duration.ofDays(9), 1 << 30);
   private static final long TOLERANCE_MS = 50;
   private static final List<Integer> ERRORS_S = List.of(-86_400, -600, -30, -8, 8, 30, 600, 86_400);
 
@@ -65,10 +69,7 @@ class ArchiveTimeTest {
     random = new Random(seed * 0x9E3779B97F4A7C15L);
     try (BlockingCluster created = new BlockingCluster(seed, 3, SHARD_COUNT, 3, Map.of())) {
       cluster = created;
-      operator =
-          new ArchiveOperator(
-              cluster.cluster,
-              new Archiver.Options(Duration.ofDays(9), Duration.ofDays(9), 1 << 30));
+      operator = new ArchiveOperator(cluster.cluster, OPTIONS);
       ArchiveTest.catchUp(cluster, operator);
       long startMs = cluster.getTrueTimeMs();
       runLoad(20);
@@ -87,9 +88,48 @@ class ArchiveTimeTest {
       }
       ArchiveTest.catchUp(cluster, operator);
 
-      Archive archive = Archive.open(operator.store);
-      for (long timeMs = startMs; timeMs < endMs; timeMs += random.nextInt(3000)) {
-        checkRestore(archive, timeMs, startMs);
+      checkRestores(startMs, endMs);
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void restartsWithCorrectClocksLeaveEveryTimeRestorable(long seed) {
+    random = new Random(seed * 0x9E3779B97F4A7C15L);
+    try (BlockingCluster created = new BlockingCluster(seed, 3, SHARD_COUNT, 3, Map.of())) {
+      cluster = created;
+      operator = new ArchiveOperator(cluster.cluster, OPTIONS);
+      ArchiveTest.catchUp(cluster, operator);
+      long startMs = cluster.getTrueTimeMs();
+      setArchiverRunning(random.nextBoolean());
+      runLoad(5 + random.nextInt(10));
+      restartNodes(Duration.ZERO);
+      ArchiveTest.catchUp(cluster, operator);
+      long endMs = cluster.getTrueTimeMs() - 1000;
+      restorablePeriods.add(new Period(startMs, endMs));
+
+      checkRestores(startMs, endMs);
+    }
+  }
+
+  @Test
+  @ExpectedFailure("a clock that is slow by under 2 s shifts a restore after a start with two nodes")
+  void restoreIsExactAfterAStartWithASlightlySlowClock() {
+    random = new Random(1);
+    try (BlockingCluster created = new BlockingCluster(1, 3, SHARD_COUNT, 3, Map.of())) {
+      cluster = created;
+      operator = new ArchiveOperator(cluster.cluster, OPTIONS);
+      ArchiveTest.catchUp(cluster, operator);
+      cluster.setClockError(3, Duration.ofMillis(-1500));
+      cluster.crashNode(1, Duration.ofHours(1));
+      cluster.crashNode(2, Duration.ofSeconds(5));
+      cluster.crashNode(3, Duration.ofSeconds(5));
+      runLoad(20);
+      long timeMs = cluster.getTrueTimeMs();
+      runLoad(10);
+
+      for (long offsetMs = 0; offsetMs < 5000; offsetMs += 500) {
+        checkRestore(Archive.open(operator.store), timeMs + offsetMs, timeMs);
       }
     }
   }
@@ -208,6 +248,13 @@ class ArchiveTimeTest {
                             result.getVersion()));
                   }
                 });
+  }
+
+  private void checkRestores(long startMs, long endMs) {
+    Archive archive = Archive.open(operator.store);
+    for (long timeMs = startMs; timeMs < endMs; timeMs += random.nextInt(3000)) {
+      checkRestore(archive, timeMs, startMs);
+    }
   }
 
   private void checkRestore(Archive archive, long timeMs, long startMs) {

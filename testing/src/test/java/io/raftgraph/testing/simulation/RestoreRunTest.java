@@ -1,5 +1,6 @@
 package io.raftgraph.testing.simulation;
 
+import io.raftgraph.bulk.archive.store.DirectoryStore;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -50,7 +51,7 @@ class RestoreRunTest {
   private final ArchiveOperator operator =
       new ArchiveOperator(
           cluster.cluster,
-          new Archiver.Options(Duration.ofDays(1), Duration.ofSeconds(5), 1 << 30));
+          new Archiver.Options(Duration.ofSeconds(1), Duration.ofSeconds(5), 1 << 30));
   private final Random random = new Random(1);
 
   /** The nodes of a new cluster. The address of each is its index. */
@@ -235,6 +236,41 @@ class RestoreRunTest {
           .noneMatch(content -> content.contains("secret@"))
           .anyMatch(content -> content.contains("later"));
     }
+  }
+
+  @Test
+  void standbyRetriesATransferThatAPruningHasOvertaken() {
+    archiveWrites();
+    Runnable prune =
+        () -> {
+          putValue("value");
+          for (int round = 0; round < 5; round++) {
+            cluster.runFor(Duration.ofSeconds(3));
+            archiveWrites();
+          }
+          operator.pruneArchive();
+        };
+    IntConsumer pruneOnce = call -> Stream.of(prune).filter(_ -> call == 0).forEach(Runnable::run);
+    Standby standby = new Standby(operator.store, new Target(1).createRestorer(pruneOnce));
+
+    assertThatThrownBy(standby::copyLogs).hasMessageStartingWith("UNAVAILABLE");
+    assertThat(standby.copyLogs()).isTrue();
+    assertThat(standby.getCompleteTimeMs()).isEqualTo(findLatest().timeMs());
+  }
+
+  @Test
+  void outdatedCopyDoesNotReplaceTheLaterFilesOfAStandby() {
+    archiveWrites();
+    SimulatedFileSystem copy = new SimulatedFileSystem();
+    copy.restoreImage(operator.disk.captureImage());
+    putValue("value");
+    archiveWrites();
+    Restorer restorer = new Target(1).createRestorer(_ -> {});
+    var _ = new Standby(operator.store, restorer).copyLogs();
+
+    restorer.requireCurrentArchive(operator.store);
+    assertThatThrownBy(() -> restorer.requireCurrentArchive(new DirectoryStore(copy, "copy")))
+        .hasMessageContaining("outdated copy");
   }
 
   @Test

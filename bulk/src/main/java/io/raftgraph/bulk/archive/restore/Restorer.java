@@ -1,5 +1,8 @@
 package io.raftgraph.bulk.archive.restore;
 
+import java.time.Instant;
+import io.raftgraph.bulk.archive.store.ObjectStore;
+import io.raftgraph.protocol.v1.DescribeRestoreResponse;
 import io.raftgraph.bulk.BulkException;
 import io.raftgraph.bulk.archive.Archive;
 import io.raftgraph.bulk.archive.ChainReader;
@@ -155,6 +158,7 @@ public final class Restorer {
             .setSessionId(random.nextLong() | 1)
             .setClusterId(clusterId)
             .setChainId(chain.getId())
+            .setChainNumber(chain.getNumber())
             .setIsStandby(mode == Mode.STANDBY)
             .addAllNodes(map.getNodesList())
             .setRunNumber(nodes.stream().mapToLong(TargetNode::getRunNumber).max().orElse(0) + 1)
@@ -169,6 +173,31 @@ public final class Restorer {
             .build();
     tasks.runForEach(
         nodes.subList(1, nodes.size()), nodes.size(), node -> node.beginSession(request));
+  }
+
+  /**
+   * Throws if a node has staged more than the end of the archive in {@code store}, which is then an
+   * outdated copy. A restore of that end would delete those writes.
+   */
+  public void requireCurrentArchive(ObjectStore store) {
+    // In this order, a running standby cannot pass the end.
+    List<DescribeRestoreResponse> descriptions =
+        tasks.mapItems(nodes, nodes.size(), TargetNode::describeFiles);
+    Archive archive = Archive.openComplete(store);
+    RestorePoint end = RestorePoint.findLatest(archive);
+    int lastChainNumber = archive.listChains().getLast().chain().getNumber();
+    for (DescribeRestoreResponse files : descriptions) {
+      boolean hasLaterEntries =
+          files.getChainId() == end.chain().chain().getId()
+              && files.getShardsList().stream()
+                  .anyMatch(shard -> shard.getLastIndex() > end.ends().get(shard.getShard()).getIndex());
+      if (files.getClusterId() == archive.manifest().getClusterId()
+          && (hasLaterEntries || files.getChainNumber() > lastChainNumber)) {
+        throw new BulkException(
+            "the nodes have later entries than %s, which ends at %s and so is an outdated copy; correct --dir, or name that time with --until to give those entries up"
+                .formatted(store.getLocation(), Instant.ofEpochMilli(end.timeMs())));
+      }
+    }
   }
 
   void checkSessions() {

@@ -1,5 +1,7 @@
 package io.raftgraph.bulk.archive.restore;
 
+import io.raftgraph.bulk.BulkException;
+import io.raftgraph.protocol.v1.ErrorCode;
 import static java.util.Objects.requireNonNull;
 
 import io.raftgraph.bulk.archive.Archive;
@@ -48,7 +50,7 @@ public final class Standby {
       synchronized (sessionLock) {
         Archive archive = Archive.open(store);
         RestorePoint latest = RestorePoint.findLatest(archive);
-        restorer.stageFiles(archive, latest, Restorer.Mode.STANDBY);
+        runTransfer(archive, () -> restorer.stageFiles(archive, latest, Restorer.Mode.STANDBY));
         point = latest;
         needsSession = false;
       }
@@ -75,6 +77,19 @@ public final class Standby {
     }
   }
 
+  /** An object of {@code archive} may be missing because a later manifest has pruned it. */
+  private void runTransfer(Archive archive, Runnable transfer) {
+    try {
+      transfer.run();
+    } catch (BulkException e) {
+      if (Archive.open(store).manifestNumber() == archive.manifestNumber()) {
+        throw e;
+      }
+      throw new RaftGraphException(
+          ErrorCode.UNAVAILABLE, "the archive's manifest has changed meanwhile: " + e.getMessage());
+    }
+  }
+
   private static boolean continuesCut(Increment increment, List<LogPoint> cut) {
     return IntStream.range(0, cut.size())
         .allMatch(
@@ -93,7 +108,8 @@ public final class Standby {
       if (current == null || needsSession) {
         return;
       }
-      RestorePoint latest = RestorePoint.findLatest(Archive.open(store));
+      Archive archive = Archive.open(store);
+      RestorePoint latest = RestorePoint.findLatest(archive);
       ChainReader chain = latest.chain();
       if (chain.chain().getId() != current.chain().chain().getId()
           || !chain.isRestorable(current.last())
@@ -104,9 +120,7 @@ public final class Standby {
       }
       try {
         restorer.checkSessions();
-        restorer
-            .createTransfer(RestorePoint.fromIncrement(chain, current.last()))
-            .refreshSnapshots();
+        runTransfer(archive, restorer.createTransfer(RestorePoint.fromIncrement(chain, current.last()))::refreshSnapshots);
       } catch (RaftGraphException e) {
         needsSession = true;
         throw e;

@@ -68,12 +68,13 @@ final class TargetNode {
     return lastIndexes.getOrDefault(shard, 0L);
   }
 
+  DescribeRestoreResponse describeFiles() {
+    return callNode(NodeServiceGrpc.getDescribeRestoreMethod(), DescribeRestoreRequest.getDefaultInstance());
+  }
+
   /** Learns what the node has of {@code chain}, and returns whether it has any staged files. */
   boolean readProgress(long clusterId, Chain chain) {
-    DescribeRestoreResponse files =
-        callNode(
-            NodeServiceGrpc.getDescribeRestoreMethod(),
-            DescribeRestoreRequest.getDefaultInstance());
+    DescribeRestoreResponse files = describeFiles();
     if (files.getClusterId() != 0 && files.getClusterId() != clusterId) {
       throw new BulkException(
           "%s has files of cluster %x, but the archive is that of cluster %x; correct --dir, or empty the node's data directory"
