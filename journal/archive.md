@@ -48,4 +48,5 @@ so that was the whole log of the outage. It now keeps only the cut, and trims ea
 
 - No rule orders the metadata group against the shards. A schema change that is in progress at the end of an archive can leave elements that violate the restored schema.
 - A standby advances only while all its nodes are up.
+- [Which times an archive trusts](archive-times.md), and [how runs of a restore exclude each other](restore-runs.md), have entries of their own.
 - The payments benchmark takes versions for sequences, so it cannot check a restored cluster.

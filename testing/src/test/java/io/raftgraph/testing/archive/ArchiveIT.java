@@ -118,7 +118,7 @@ class ArchiveIT {
   }
 
   @Test
-  void singleReplicaRestoresEntriesThatExceedOnePart() {
+  void singleReplicaRestoresEntriesThatExceedOnePart() throws IOException {
     String location = "--dir=" + directory.resolve("archive");
     Random random = new Random(1);
     RecordedGraph history;
@@ -126,6 +126,7 @@ class ArchiveIT {
     try (TestCluster source =
         TestCluster.start(
             directory.resolve("source"), options -> options.setNodeCount(1).setShardCount(2))) {
+      assertArchiverWaitsForItsCluster(source);
       IntConsumer putLargeVertex =
           number -> {
             byte[] value = new byte[750_000];
@@ -204,6 +205,17 @@ class ArchiveIT {
               .setCredentials(security.credentials());
           security.settings().forEach(options::putSetting);
         });
+  }
+
+  private void assertArchiverWaitsForItsCluster(TestCluster source) throws IOException {
+    source.killNodes(1);
+    try (CommandProcess archiver = startArchiver(source, "--dir=" + directory.resolve("early"))) {
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .until(() -> !archiver.isAlive() || archiver.readOutput().contains("is retried"));
+      source.startNodes(1);
+      archiver.awaitCompleteTime(Instant.now());
+    }
   }
 
   private Archive openArchive() {

@@ -1,7 +1,5 @@
 package io.raftgraph.testing.simulation;
 
-import org.junit.jupiter.api.Test;
-import io.raftgraph.testing.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raftgraph.bulk.BulkException;
@@ -12,6 +10,7 @@ import io.raftgraph.client.Mutations;
 import io.raftgraph.protocol.v1.MutationResult;
 import io.raftgraph.protocol.v1.WriteRequest;
 import io.raftgraph.protocol.v1.WriteResponse;
+import io.raftgraph.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -47,7 +47,7 @@ class ArchiveTimeTest {
 
   private static final int SHARD_COUNT = 2;
   private static final Archiver.Options OPTIONS =
- new Archiver.Options(Duration.ofDays(9), Duration.ofDays(9), 1 << 30);
+      new Archiver.Options(Duration.ofDays(9), Duration.ofDays(9), 1 << 30);
   private static final long TOLERANCE_MS = 50;
   private static final List<Integer> ERRORS_S = List.of(-86_400, -600, -30, -8, 8, 30, 600, 86_400);
 
@@ -113,7 +113,8 @@ class ArchiveTimeTest {
   }
 
   @Test
-  @ExpectedFailure("a clock that is slow by under 2 s shifts a restore after a start with two nodes")
+  @ExpectedFailure(
+      "a clock that is slow by under 2 s shifts a restore after a start with two nodes")
   void restoreIsExactAfterAStartWithASlightlySlowClock() {
     random = new Random(1);
     try (BlockingCluster created = new BlockingCluster(1, 3, SHARD_COUNT, 3, Map.of())) {

@@ -1,6 +1,5 @@
 package io.raftgraph.testing.simulation;
 
-import io.raftgraph.bulk.archive.store.DirectoryStore;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -15,6 +14,7 @@ import io.raftgraph.bulk.archive.restore.Promotions;
 import io.raftgraph.bulk.archive.restore.RestorePoint;
 import io.raftgraph.bulk.archive.restore.Restorer;
 import io.raftgraph.bulk.archive.restore.Standby;
+import io.raftgraph.bulk.archive.store.DirectoryStore;
 import io.raftgraph.client.Mutations;
 import io.raftgraph.engine.archive.RestoreArea;
 import io.raftgraph.engine.archive.RestoreFounding;

@@ -1,22 +1,22 @@
 package io.raftgraph.bulk.archive.restore;
 
-import java.time.Instant;
-import io.raftgraph.bulk.archive.store.ObjectStore;
-import io.raftgraph.protocol.v1.DescribeRestoreResponse;
 import io.raftgraph.bulk.BulkException;
 import io.raftgraph.bulk.archive.Archive;
 import io.raftgraph.bulk.archive.ChainReader;
 import io.raftgraph.bulk.archive.NodeCaller;
 import io.raftgraph.bulk.archive.TaskRunner;
+import io.raftgraph.bulk.archive.store.ObjectStore;
 import io.raftgraph.engine.archive.proto.Chain;
 import io.raftgraph.engine.metadata.Placement;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.BeginRestoreRequest;
 import io.raftgraph.protocol.v1.ClusterMap;
+import io.raftgraph.protocol.v1.DescribeRestoreResponse;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.FinishRestoreRequest;
 import io.raftgraph.protocol.v1.NodeInfo;
 import io.raftgraph.raft.HistoryEpochs;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
@@ -190,7 +190,8 @@ public final class Restorer {
       boolean hasLaterEntries =
           files.getChainId() == end.chain().chain().getId()
               && files.getShardsList().stream()
-                  .anyMatch(shard -> shard.getLastIndex() > end.ends().get(shard.getShard()).getIndex());
+                  .anyMatch(
+                      shard -> shard.getLastIndex() > end.ends().get(shard.getShard()).getIndex());
       if (files.getClusterId() == archive.manifest().getClusterId()
           && (hasLaterEntries || files.getChainNumber() > lastChainNumber)) {
         throw new BulkException(

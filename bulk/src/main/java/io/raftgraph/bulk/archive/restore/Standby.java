@@ -1,14 +1,14 @@
 package io.raftgraph.bulk.archive.restore;
 
-import io.raftgraph.bulk.BulkException;
-import io.raftgraph.protocol.v1.ErrorCode;
 import static java.util.Objects.requireNonNull;
 
+import io.raftgraph.bulk.BulkException;
 import io.raftgraph.bulk.archive.Archive;
 import io.raftgraph.bulk.archive.ChainReader;
 import io.raftgraph.bulk.archive.store.ObjectStore;
 import io.raftgraph.engine.archive.proto.Increment;
 import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.LogPoint;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -120,7 +120,10 @@ public final class Standby {
       }
       try {
         restorer.checkSessions();
-        runTransfer(archive, restorer.createTransfer(RestorePoint.fromIncrement(chain, current.last()))::refreshSnapshots);
+        runTransfer(
+            archive,
+            restorer.createTransfer(RestorePoint.fromIncrement(chain, current.last()))
+                ::refreshSnapshots);
       } catch (RaftGraphException e) {
         needsSession = true;
         throw e;

@@ -69,7 +69,8 @@ final class TargetNode {
   }
 
   DescribeRestoreResponse describeFiles() {
-    return callNode(NodeServiceGrpc.getDescribeRestoreMethod(), DescribeRestoreRequest.getDefaultInstance());
+    return callNode(
+        NodeServiceGrpc.getDescribeRestoreMethod(), DescribeRestoreRequest.getDefaultInstance());
   }
 
   /** Learns what the node has of {@code chain}, and returns whether it has any staged files. */

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -68,6 +69,7 @@ public final class S3Store implements ObjectStore {
   private final String prefix;
 
   private final S3Client client;
+  private final IntFunction<Duration> getUploadTimeout;
 
   /** By upload id: the key, with the prefix. */
   private final Map<String, String> earlierUploads = new ConcurrentHashMap<>();
@@ -78,6 +80,17 @@ public final class S3Store implements ObjectStore {
    * @param endpoint null for AWS
    */
   public S3Store(String url, @Nullable URI endpoint, String region) {
+    this(
+        url,
+        endpoint,
+        region,
+        size -> MIN_UPLOAD_TIMEOUT.plusSeconds(size / MIN_UPLOAD_BYTES_PER_SECOND));
+  }
+
+  /** {@code getUploadTimeout} receives the size of an upload in bytes. */
+  S3Store(
+      String url, @Nullable URI endpoint, String region, IntFunction<Duration> getUploadTimeout) {
+    this.getUploadTimeout = getUploadTimeout;
     location = url.replaceAll("/+$", "");
     String[] parts = url.substring(SCHEME.length()).replaceAll("/+$", "").split("/", 2);
     bucket = parts[0];
@@ -174,10 +187,9 @@ public final class S3Store implements ObjectStore {
     return Md5Utils.md5AsBase64(content);
   }
 
-  private static AwsRequestOverrideConfiguration createUploadTimeout(byte[] content) {
+  private AwsRequestOverrideConfiguration createUploadTimeout(byte[] content) {
     return AwsRequestOverrideConfiguration.builder()
-        .apiCallAttemptTimeout(
-            MIN_UPLOAD_TIMEOUT.plusSeconds(content.length / MIN_UPLOAD_BYTES_PER_SECOND))
+        .apiCallAttemptTimeout(getUploadTimeout.apply(content.length))
         .build();
   }
 
