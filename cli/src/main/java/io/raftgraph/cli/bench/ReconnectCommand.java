@@ -26,6 +26,7 @@ import picocli.CommandLine.Option;
         "Crashes a node under load with consumers on all shards, then reconnects all of them at once. Exits with 1 if a promise was violated.")
 final class ReconnectCommand implements Callable<Integer> {
   private static final int DEFAULT_RATE = 2000;
+  private static final int MIN_CACHE_KIB = 1024;
   private static final Duration MIN_DURATION = Duration.ofSeconds(15);
 
   @Option(
@@ -67,7 +68,8 @@ final class ReconnectCommand implements Callable<Integer> {
     profile.launcher.settings.putIfAbsent(
         RetentionSettings.TIME.key(), ReconnectBenchmark.getRetention(duration).toMillis() + "ms");
     // As after an outage of minutes, most tokens precede the entries that nodes keep in memory.
-    profile.launcher.settings.putIfAbsent(StreamSettings.CACHE_SIZE.key(), "8MiB");
+    profile.launcher.settings.putIfAbsent(
+        StreamSettings.CACHE_SIZE.key(), Math.max(MIN_CACHE_KIB, schedule.getRate()) + "KiB");
     profile.launcher.settings.putIfAbsent(ServerSettings.EVENT_LOOPS.key(), "2");
     SessionOptions options = profile.createSessionOptions(output);
     // One more consumer records the changes for the answer checker.

@@ -94,6 +94,38 @@ class IndexTransferTest {
     }
   }
 
+  @Test
+  void slowCopyKeepsNoSupersededSnapshotBeyondTheRetention() {
+    Map<String, String> settings =
+        Map.of(
+            "index.page.size", "8KiB",
+            "index.build.rate", "2KiB",
+            "log.segment.size", "16KiB",
+            "log.retention.time", "10s");
+    try (IndexedCluster indexed = new IndexedCluster(settings)) {
+      BlockingCluster cluster = indexed.cluster;
+      cluster.write(IntStream.range(0, 200).mapToObj(IndexTransferTest::createEdge).toList());
+      checkpointAllShards(cluster, 0);
+      var _ =
+          cluster.send(1, ApplySchemaRequest.newBuilder().setSchema(IndexedCluster.SCHEMA).build());
+      cluster.runFor(Duration.ofSeconds(10));
+      checkpointAllShards(cluster, 1);
+      List<String> supersededFiles = listSupersededFiles(cluster);
+      assertThat(supersededFiles).isNotEmpty();
+
+      cluster.runFor(Duration.ofSeconds(90));
+
+      assertThat(indexed.getCount("snapshot.copies")).isZero();
+      assertThat(listSupersededFiles(cluster)).doesNotContainAnyElementsOf(supersededFiles);
+    }
+  }
+
+  private static List<String> listSupersededFiles(BlockingCluster cluster) {
+    return cluster.cluster.getMachines().stream()
+        .flatMap(machine -> machine.disk.list("recycled").stream())
+        .toList();
+  }
+
   /** Takes one second. */
   private static void checkpointAllShards(BlockingCluster cluster, int count) {
     for (int shard = 0; shard < BlockingCluster.SHARD_COUNT; shard++) {

@@ -1,5 +1,6 @@
 package io.raftgraph.engine.index.source;
 
+import io.raftgraph.engine.retention.RetentionFloor;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.ReplicaListener;
@@ -14,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the snapshot that each index node is copying mapped, so that the copy outlasts the shard's
- * checkpoints. The file is deleted as usual, and its space is freed after the last page, or one
- * lease after the latest. Owned by one loop.
+ * checkpoints. A superseded file is freed after the last page, one lease after the latest, or once
+ * retention has passed it, because it may then hold erased values. Owned by one loop.
  */
 final class CopiedSnapshots implements ReplicaListener {
   private static final long LEASE_NS = TimeUnit.SECONDS.toNanos(30);
@@ -33,7 +34,15 @@ final class CopiedSnapshots implements ReplicaListener {
     this.loop = loop;
     replicas.addListener(this);
     loop.scheduleRepeating(
-        EXPIRY_INTERVAL_NS, () -> removeCopies((_, copy) -> loop.getNowNs() > copy.expiryTimeNs()));
+        EXPIRY_INTERVAL_NS,
+        () -> removeCopies((key, copy) -> isExpired(copy, replicas.get(key.shard()))));
+  }
+
+  /** A copy of the latest snapshot continues even after its expiry. */
+  private boolean isExpired(Copy copy, @Nullable Replica replica) {
+    return replica == null
+        || loop.getNowNs() > copy.expiryTimeNs()
+        || RetentionFloor.read(replica.getState()).index() > copy.id().index() + 1;
   }
 
   /** Starts a copy of the latest snapshot of {@code replica}, in place of an earlier one. */
