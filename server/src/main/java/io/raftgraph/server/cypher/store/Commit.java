@@ -5,7 +5,6 @@ import io.raftgraph.cypher.error.CypherException;
 import io.raftgraph.cypher.error.ErrorKind;
 import io.raftgraph.cypher.graph.Mutation;
 import io.raftgraph.cypher.transaction.Transaction;
-import io.raftgraph.cypher.value.VertexId;
 import io.raftgraph.graph.mutation.CypherConditions;
 import io.raftgraph.graph.mutation.FieldChecks;
 import io.raftgraph.graph.mutation.MutationValidator;
@@ -20,6 +19,7 @@ import io.raftgraph.protocol.v1.WriteResponse;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -45,7 +45,7 @@ final class Commit {
   private static final long MIN_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
 
   private static final long MAX_ATTEMPT_MS = 5000;
-  private static final int MAX_LISTED_VERTICES = 20;
+  private static final int MAX_LISTED_CHANGES = 20;
 
   private enum State {
     NOT_APPLIED("Not applied"),
@@ -285,33 +285,34 @@ final class Commit {
     StringBuilder message = new StringBuilder("The transaction may be applied only in part. ");
     message.append(cause).append('.');
     for (State state : List.of(State.APPLIED, State.UNKNOWN, State.NOT_APPLIED)) {
-      List<String> changes =
+      Map<String, Long> countsByChange =
           parts.stream()
               .filter(part -> part.state == state)
               .flatMap(part -> part.mutations.stream())
               .filter(Mutation::isChange)
-              .map(Commit::describeMutation)
-              .distinct()
-              .toList();
-      if (!changes.isEmpty()) {
+              .collect(
+                  Collectors.groupingBy(
+                      Commit::describeMutation, LinkedHashMap::new, Collectors.counting()));
+      if (!countsByChange.isEmpty()) {
         message.append(' ').append(state.description).append(": ");
         message.append(
-            changes.stream().limit(MAX_LISTED_VERTICES).collect(Collectors.joining(", ")));
-        int omittedCount = changes.size() - MAX_LISTED_VERTICES;
-        message.append(omittedCount > 0 ? ", and " + omittedCount + " more." : ".");
+            countsByChange.entrySet().stream()
+                .limit(MAX_LISTED_CHANGES)
+                .map(entry -> entry.getValue() + " " + entry.getKey())
+                .collect(Collectors.joining(", ")));
+        message.append(countsByChange.size() > MAX_LISTED_CHANGES ? ", and more." : ".");
       }
     }
     return new CypherException(ErrorKind.PARTIALLY_APPLIED, message.toString());
   }
 
+  /** Names no key, because applications log the message. */
   private static String describeMutation(Mutation mutation) {
-    VertexId vertex = mutation.getDecidingVertex();
-    String node = "(:%s {key: %s})".formatted(vertex.label(), CypherException.quote(vertex.key()));
     return switch (mutation) {
-      case Mutation.PutVertex _ -> "writing " + node;
-      case Mutation.DeleteVertex _ -> "deleting " + node;
-      case Mutation.PutEdge _ -> "writing relationships from " + node;
-      case Mutation.DeleteEdge _ -> "deleting relationships from " + node;
+      case Mutation.PutVertex put -> "writes of (:%s)".formatted(put.id().label());
+      case Mutation.DeleteVertex delete -> "deletes of (:%s)".formatted(delete.id().label());
+      case Mutation.PutEdge put -> "writes of [:%s]".formatted(put.id().label());
+      case Mutation.DeleteEdge delete -> "deletes of [:%s]".formatted(delete.id().label());
       default -> throw new IllegalArgumentException("a condition changes nothing");
     };
   }

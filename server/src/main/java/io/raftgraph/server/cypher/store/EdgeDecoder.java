@@ -104,6 +104,7 @@ final class EdgeDecoder {
         case TraverseResponse.EDGES_FIELD_NUMBER -> {
           budget.countSteps(1);
           edges.add(decoder.readEdge());
+          budget.checkAllocation((double) decoder.estimateBytes(edges.size()));
         }
         case TraverseResponse.EDGES_EXAMINED_FIELD_NUMBER -> examinedCount = input.readVarint();
         case TraverseResponse.NEXT_PAGE_TOKEN_FIELD_NUMBER -> nextPageToken = input.readString();
@@ -112,8 +113,11 @@ final class EdgeDecoder {
       }
     }
     budget.countEdges(examinedCount);
-    long estimatedBytes = response.length + EDGE_BYTES * (edges.size() + decoder.propertyCount / 2);
-    return new Edges(edges, estimatedBytes, nextPageToken, listChanged);
+    return new Edges(edges, decoder.estimateBytes(edges.size()), nextPageToken, listChanged);
+  }
+
+  private long estimateBytes(int edgeCount) {
+    return input.array().length + EDGE_BYTES * (edgeCount + propertyCount / 2);
   }
 
   private Edge readEdge() {

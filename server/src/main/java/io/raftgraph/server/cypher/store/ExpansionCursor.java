@@ -179,6 +179,7 @@ final class ExpansionCursor {
         requireNonNull(probe.edgesByVertex().get(origin)).add(edge);
       }
       totalBytes += decoded.estimatedBytes();
+      budget.checkAllocation((double) totalBytes);
       edgeCount += decoded.edges().size();
     }
     return totalBytes / Math.max(1, edgeCount);

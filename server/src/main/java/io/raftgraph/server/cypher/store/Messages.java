@@ -20,9 +20,6 @@ import java.util.Map;
 
 /** Converts between Cypher's values and the messages of the native API. */
 final class Messages {
-  /** Decoded elements take about this many times their encoded size. */
-  static final int HEAP_BYTES_PER_ENCODED_BYTE = 4;
-
   private static final int MAX_UTF8_BYTES_PER_CHAR = 3;
 
   private Messages() {}

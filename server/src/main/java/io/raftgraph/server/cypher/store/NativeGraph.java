@@ -1,6 +1,7 @@
 package io.raftgraph.server.cypher.store;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.WireFormat;
 import io.raftgraph.cypher.budget.Budget;
 import io.raftgraph.cypher.graph.Condition;
 import io.raftgraph.cypher.graph.Expansion;
@@ -25,19 +26,24 @@ import io.raftgraph.protocol.v1.GetRequest;
 import io.raftgraph.protocol.v1.GetResponse;
 import io.raftgraph.protocol.v1.ScanVerticesRequest;
 import io.raftgraph.protocol.v1.ScanVerticesResponse;
+import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** The cluster's graph as one transaction reads and writes it. Not thread-safe. */
 public final class NativeGraph implements Graph {
+  private interface ElementFactory<I, E> {
+    E createElement(I id, GetResponse found, PropertyDecoder decoder);
+  }
+
   private final NativeApi api;
   private final Bookmarks bookmarks;
   private final RetryPolicy retries;
@@ -107,8 +113,8 @@ public final class NativeGraph implements Graph {
     return getExisting(
         ids.stream().filter(Messages::isStorable).toList(),
         id -> client.createGet().setVertex(Messages.toMessage(id)).addAllProperties(names),
-        (id, found) ->
-            new Vertex(id, Messages.fromProperties(found.getPropertiesList()), found.getVersion()),
+        (id, found, decoder) ->
+            new Vertex(id, decoder.decodeProperties(found.getPropertiesList()), found.getVersion()),
         budget);
   }
 
@@ -126,11 +132,11 @@ public final class NativeGraph implements Graph {
                         .setLabel(id.label())
                         .setTarget(Messages.toMessage(id.target()))
                         .setKey(id.key())),
-        (id, found) ->
+        (id, found, decoder) ->
             new Edge(
                 id,
                 found.getTimestampMs(),
-                Messages.fromProperties(found.getPropertiesList()),
+                decoder.decodeProperties(found.getPropertiesList()),
                 found.getVersion()),
         budget);
   }
@@ -142,7 +148,7 @@ public final class NativeGraph implements Graph {
     getExisting(
             vertices.stream().distinct().filter(Messages::isStorable).toList(),
             id -> client.createGet().setVertex(Messages.toMessage(id)).setIncludeDegrees(true),
-            (id, found) -> Map.entry(id, sumDegrees(found, direction, labels)),
+            (id, found, _) -> Map.entry(id, sumDegrees(found, direction, labels)),
             budget)
         .forEach(count -> counts.put(count.getKey(), count.getValue()));
     return vertices.stream().mapToLong(id -> counts.getOrDefault(id, 0L)).toArray();
@@ -159,15 +165,17 @@ public final class NativeGraph implements Graph {
   private <I, E> List<E> getExisting(
       List<I> ids,
       Function<I, GetRequest.Builder> createRequest,
-      BiFunction<I, GetResponse, E> createElement,
+      ElementFactory<I, E> factory,
       Budget budget) {
     List<byte[]> responses =
         client.readAll(ids.stream().map(id -> createRequest.apply(id).build()).toList(), budget);
     List<E> elements = new ArrayList<>(ids.size());
+    PropertyDecoder decoder = new PropertyDecoder(budget);
     for (int i = 0; i < ids.size(); i++) {
       GetResponse response = Messages.parseResponse(responses.get(i), GetResponse.parser());
       if (response.getFound()) {
-        elements.add(createElement.apply(ids.get(i), response));
+        decoder.addEncodedBytes(responses.get(i).length);
+        elements.add(factory.createElement(ids.get(i), response, decoder));
       }
     }
     return elements;
@@ -196,21 +204,33 @@ public final class NativeGraph implements Graph {
 
   private Page<Vertex> readScanPage(ScanVerticesRequest.Builder request, Budget budget) {
     byte[] response = client.read(request.build(), budget);
-    ScanVerticesResponse page = Messages.parseResponse(response, ScanVerticesResponse.parser());
+    PropertyDecoder decoder = new PropertyDecoder(budget);
+    decoder.addEncodedBytes(response.length);
+    List<Vertex> vertices = new ArrayList<>();
+    WireWriter otherFields = new WireWriter();
+    // One vertex at a time, because the parsed page could take many times the statement's memory.
+    for (WireReader input = new WireReader(response); input.hasRemaining(); ) {
+      int start = input.position();
+      int tag = input.readVarint32();
+      if (WireFormat.getTagFieldNumber(tag) == ScanVerticesResponse.VERTICES_FIELD_NUMBER) {
+        var vertex = input.readMessage(io.raftgraph.protocol.v1.Vertex.parser());
+        vertices.add(
+            new Vertex(
+                new VertexId(vertex.getLabel(), vertex.getKey()),
+                decoder.decodeProperties(vertex.getProperties().getPropertiesList()),
+                vertex.getVersion()));
+      } else {
+        input.skipField(tag);
+        otherFields.writeRaw(response, start, input.position() - start);
+      }
+    }
+    ScanVerticesResponse page =
+        Messages.parseResponse(otherFields.toByteArray(), ScanVerticesResponse.parser());
     budget.countScannedVertices(page.getVerticesExamined());
-    List<Vertex> vertices =
-        page.getVerticesList().stream()
-            .map(
-                vertex ->
-                    new Vertex(
-                        new VertexId(vertex.getLabel(), vertex.getKey()),
-                        Messages.fromProperties(vertex.getProperties().getPropertiesList()),
-                        vertex.getVersion()))
-            .toList();
     request.setPageToken(page.getNextPageToken());
     return new Page<>(
         vertices,
-        (long) Messages.HEAP_BYTES_PER_ENCODED_BYTE * response.length,
+        decoder.getEstimatedBytes(),
         page.hasNextPageToken() ? () -> readScanPage(request, budget) : null);
   }
 

@@ -151,8 +151,7 @@ class NativeCommitTest {
     assertThat(error.getKind()).isEqualTo(ErrorKind.PARTIALLY_APPLIED);
     assertThat(error)
         .hasMessageEndingWith(
-            bindKeys(
-                "Applied: writing (:n {key: $first}). Not applied: writing (:n {key: $second}), writing relationships from (:n {key: $first})."));
+            "Applied: 1 writes of (:n). Not applied: 1 writes of (:n), 1 writes of [:e].");
     assertThat(database.queryText("MATCH (n) RETURN n.x, COUNT { (n)--() } ORDER BY n.x"))
         .isEqualTo("[[1, 0], [2, 0]]");
   }
