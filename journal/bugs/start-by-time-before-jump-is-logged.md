@@ -4,5 +4,5 @@
 - Showed as: In the simulator, a start within about a second of the jump began after the change.
 - Cause: The leader logs the [held-back period](start-by-time-after-forward-jump.md) only after it has sampled the clocks.
 - Fix: A node whose own clock, or the sampled majority, is ahead of cluster time starts at least 5 s before cluster time.
-- Open: A node whose clock stays slow notices the jump only with its next samples. Treating every future time as a sign of a jump would cover most of that, but such a time is documented to equal `latest`.
-- Test: `StartByTimeTest.startDirectlyAfterAForwardJumpHidesNoChange`, and `nodeWhoseClockDidNotJumpHidesNoChange` for the open case.
+- Later: A node whose clock stays slow noticed the jump only with its next samples. [Waiting for a future time](future-start-time-delivers-earlier-changes.md) has replaced the rule about its own clock.
+- Test: `StartByTimeTest.startDirectlyAfterAForwardJumpHidesNoChange`, and `nodeWhoseClockDidNotJumpHidesNoChange`.
