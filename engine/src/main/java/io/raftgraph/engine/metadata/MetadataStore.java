@@ -1,5 +1,6 @@
 package io.raftgraph.engine.metadata;
 
+import java.util.function.IntPredicate;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.shard.SystemValueCalls;
 import io.raftgraph.graph.state.SystemValue;
@@ -25,6 +26,7 @@ public final class MetadataStore {
   private MetadataImage image;
   private boolean isDurable = true;
   private Map<String, byte[]> configuredValues = Map.of();
+  private IntPredicate credentialWitnesses = _ -> true;
 
   MetadataStore(EngineLoop loop, MetadataImage image) {
     this.loop = loop;
@@ -67,6 +69,15 @@ public final class MetadataStore {
 
   public Map<String, byte[]> getConfiguredValues() {
     return configuredValues;
+  }
+
+  public void setCredentialWitnesses(IntPredicate credentialWitnesses) {
+    this.credentialWitnesses = credentialWitnesses;
+  }
+
+  /** Selects the nodes that provably still have each revocation that they have confirmed. */
+  public IntPredicate getCredentialWitnesses() {
+    return credentialWitnesses;
   }
 
   /** Runs {@code listener} on this loop after each change of the cache or of {@link #isDurable}. */

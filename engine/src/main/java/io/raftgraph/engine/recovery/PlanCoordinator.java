@@ -1,5 +1,6 @@
 package io.raftgraph.engine.recovery;
 
+import io.raftgraph.engine.metadata.MetadataStore;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.RecoveryPlans;
 import io.raftgraph.engine.runtime.RequestContext;
@@ -44,6 +45,7 @@ final class PlanCoordinator {
   private static final long STORE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
 
   private final EngineLoop loop;
+  private final MetadataStore metadata;
   private final ForceLeaderRequest request;
   private final RequestContext context;
 
@@ -56,8 +58,9 @@ final class PlanCoordinator {
   private int metadataNodeId;
   private long metadataVersion;
 
-  PlanCoordinator(EngineLoop loop, ForceLeaderRequest request, RequestContext context) {
+  PlanCoordinator(EngineLoop loop, MetadataStore metadata, ForceLeaderRequest request, RequestContext context) {
     this.loop = loop;
+    this.metadata = metadata;
     this.request = request;
     this.context = context;
     id = RecoveryPlans.createPlanId(loop.getRandom().nextLong());
@@ -124,7 +127,7 @@ final class PlanCoordinator {
           transientState.orElse("this node has stalled")
               + "; nothing was changed, so repeat the request");
     } else if (planner.isPlanNeeded()) {
-      preparePlan(checkPlan(planner.createPlan(id, loop.getWallTimeMs(), context.getPrincipal())));
+      preparePlan(checkPlan(planner.createPlan(id, loop.getWallTimeMs(), context.getPrincipal(), metadata.getCredentialWitnesses())));
     } else {
       sendResponse(
           checkPlan(RecoveryPlans.getPlan(map)), "No group needs a new plan. The last one was:\n");

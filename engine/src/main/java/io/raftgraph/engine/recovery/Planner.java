@@ -1,5 +1,6 @@
 package io.raftgraph.engine.recovery;
 
+import java.util.function.IntPredicate;
 import io.raftgraph.engine.runtime.RecoveryPlans;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ClusterMap;
@@ -79,7 +80,7 @@ final class Planner {
   }
 
   /** Returns the plan, in which {@code operatorName} is the credential of the request. */
-  RecoveryPlan createPlan(long id, long wallTimeMs, String operatorName) {
+  RecoveryPlan createPlan(long id, long wallTimeMs, String operatorName, IntPredicate credentialWitnesses) {
     int epoch =
         1 + reportsByNode.values().stream().mapToInt(NodeReport::highestEpoch).max().orElse(0);
     if (epoch > HistoryEpochs.MAX_EPOCH) {
@@ -98,7 +99,7 @@ final class Planner {
             .setTimeMs(timeMs)
             .addAllMembers(reportsByNode.keySet())
             .setOperatorName(operatorName)
-            .setRevokesTokens(isMetadataLost() && mayHaveMissedRevocation());
+            .setRevokesTokens(isMetadataLost() && mayHaveMissedRevocation(credentialWitnesses));
     for (int shard : lostShards) {
       plan.addLostGroups(
           findBestReplica(getReplicas(shard))
@@ -172,12 +173,14 @@ final class Planner {
   }
 
   /**
-   * A revocation is acknowledged once a majority of all nodes has cached it. An emptied node may
-   * have been one of them.
+   * A revocation is acknowledged once a majority of all nodes has cached it. An emptied, restored or
+   * rebooted node may have been one of them.
    */
-  private boolean mayHaveMissedRevocation() {
+  private boolean mayHaveMissedRevocation(IntPredicate credentialWitnesses) {
     long cacheCount =
-        reportsByNode.values().stream()
+        reportsByNode.keySet().stream()
+            .filter(credentialWitnesses::test)
+            .map(reportsByNode::get)
             .filter(
                 report -> report.replicas().stream().noneMatch(NodeReport.ReplicaReport::isJoining))
             .count();

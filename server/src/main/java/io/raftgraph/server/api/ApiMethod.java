@@ -1,5 +1,6 @@
 package io.raftgraph.server.api;
 
+import io.raftgraph.protocol.v1.ConfirmDiskRequest;
 import com.google.protobuf.Message;
 import io.grpc.MethodDescriptor;
 import io.raftgraph.protocol.RaftGraphException;
@@ -66,7 +67,7 @@ public record ApiMethod(
     // Peers refuse a node on a new host until replace-node has described it.
     return requestPrototype instanceof DescribeNodeRequest
         ? principal.findCachedRefusal(role)
-        : principal.findRefusal(role, requestPrototype instanceof ForceLeaderRequest);
+        : principal.findRefusal(role, requestPrototype instanceof ForceLeaderRequest || requestPrototype instanceof ConfirmDiskRequest);
   }
 
   public boolean isUnary() {

@@ -157,7 +157,7 @@ public final class ServerSettings {
       Setting.ofBoolean(
           "security.allow_unconfirmed_recovery",
           false,
-          "Whether routing, status, metrics and force-leader ignore security.credential_timeout.");
+          "Whether routing, status, metrics, confirm-disk and force-leader ignore security.credential_timeout.");
 
   static final List<Setting<?>> REQUIRED = List.of(CLUSTER_NAME, NODE_ID, DATA_DIRECTORY);
   static final List<ListenerSettings> LISTENERS = List.of(GRPC, HTTP, PEER, BOLT);

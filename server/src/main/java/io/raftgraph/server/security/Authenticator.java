@@ -1,5 +1,6 @@
 package io.raftgraph.server.security;
 
+import com.google.common.collect.Sets;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.AccessRole;
 import io.raftgraph.protocol.v1.Credential;
@@ -22,6 +23,7 @@ public final class Authenticator {
   private final Optional<Credential> root;
   private volatile Map<String, Principal> principalsByHash = Map.of();
   private volatile List<Credential> credentials = List.of();
+  private volatile Set<String> revokedHashes = Set.of();
   private volatile Set<String> seedAdminDigests = Set.of();
   private final CredentialLease lease;
   private final boolean allowsUnconfirmedRecovery;
@@ -88,11 +90,19 @@ public final class Authenticator {
     if (root.isEmpty()) {
       return Principal.ANONYMOUS;
     }
-    Principal principal = findTokenHash(authorization).map(principalsByHash::get).orElse(null);
-    if (principal == null) {
+    // Read first: a confirmation follows the update of the cache that it confirms.
+    boolean isCacheComplete = !isLoaded || lease.isRecent();
+    Optional<String> hash = findTokenHash(authorization);
+    Principal principal = hash.map(principalsByHash::get).orElse(null);
+    if (principal != null) {
+      return principal;
+    }
+    if (isCacheComplete || hash.isEmpty() || revokedHashes.contains(hash.get())) {
       throw new RaftGraphException(Principal.UNAUTHENTICATED);
     }
-    return principal;
+    throw new RaftGraphException(
+        ErrorCode.UNAVAILABLE,
+        "this node does not know the access token, and cannot confirm that it has all tokens; retry on another node");
   }
 
   /**
@@ -167,6 +177,7 @@ public final class Authenticator {
                         allowsUnconfirmedRecovery));
           }
         });
+    revokedHashes = Set.copyOf(Sets.difference(credentialsByHash.keySet(), current.keySet()));
     principalsByHash = current;
     credentials = List.copyOf(credentialsByHash.values());
     previous.values().forEach(Principal::revoke);

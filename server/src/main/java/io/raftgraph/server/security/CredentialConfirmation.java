@@ -1,5 +1,7 @@
 package io.raftgraph.server.security;
 
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.raftgraph.engine.metadata.MetadataStore;
@@ -21,7 +23,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 /**
  * Renews a node's {@link CredentialLease} when a majority of all nodes, or the metadata group, has
  * the same credentials. A revocation is acknowledged only once both have it, so a node that has
- * missed it gets no further renewal. A node with a {@link CacheLossMarker} counts in no majority,
+ * missed it gets no further renewal. A node without a {@link CredentialWitness} counts in no majority,
  * not even its own: it may have refilled its cache from a node that missed a revocation. Nor does a
  * node that has failed to store its credentials, because a restart would lose them. Runs on the
  * control loop.
@@ -34,7 +36,10 @@ final class CredentialConfirmation {
   private final EngineLoop loop;
   private final MetadataStore metadata;
   private final Authenticator authenticator;
-  private final CacheLossMarker lossMarker;
+  private final CredentialWitness witness;
+
+  /** By node, the start of the last poll that it has answered with a digest. */
+  private final Map<Integer, Long> witnessTimesNs = new ConcurrentHashMap<>();
 
   /** 0 until the cache is loaded. */
   private long digest;
@@ -51,8 +56,8 @@ final class CredentialConfirmation {
       EngineLoop loop,
       MetadataStore metadata,
       Authenticator authenticator,
-      CacheLossMarker lossMarker) {
-    this.lossMarker = lossMarker;
+      CredentialWitness witness) {
+    this.witness = witness;
     this.loop = loop;
     this.metadata = metadata;
     this.authenticator = authenticator;
@@ -63,7 +68,7 @@ final class CredentialConfirmation {
             (caller, _) ->
                 caller
                     .reply()
-                    .writeLong(lossMarker.isSet() || durableDigest != digest ? 0 : digest));
+                    .writeLong(durableDigest == digest && digest != 0 && witness.tryRecordDigest(digest) ? digest : 0));
     if (authenticator.isEnabled()) {
       loop.scheduleRepeating(CHECK_INTERVAL_NS, this::confirmCredentials);
     }
@@ -71,7 +76,7 @@ final class CredentialConfirmation {
 
   /** Must run after the authenticator has received each change of the cache. */
   void updateDigest() {
-    digest = computeDigest(metadata.list(SystemKeys.CREDENTIAL_PREFIX));
+    digest = computeCacheDigest(metadata);
     if (metadata.isDurable()) {
       durableDigest = digest;
     }
@@ -82,16 +87,25 @@ final class CredentialConfirmation {
     return !authenticator.isEnabled() || majorityCredentials.contains(credential);
   }
 
+  /** Returns whether {@code nodeId} has all revocations that it has confirmed. Thread-safe. */
+  boolean isWitness(int nodeId) {
+    Long timeNs = witnessTimesNs.get(nodeId);
+    return !authenticator.isEnabled()
+        || (timeNs != null && authenticator.getLease().getNowNs() - timeNs < CALL_TIMEOUT_NS);
+  }
+
   /**
-   * Returns whether each node that answers before {@code deadlineNs} has the credentials in {@code
+   * Returns whether each node answers before {@code deadlineNs} that it has the credentials in {@code
    * cache}. Runs and completes on {@code callerLoop}, which owns {@code cache}.
    */
   static CompletableFuture<Boolean> compareCaches(
       EngineLoop callerLoop, MetadataStore cache, long deadlineNs) {
-    long expectedDigest = computeDigest(cache.list(SystemKeys.CREDENTIAL_PREFIX));
+    long expectedDigest = computeCacheDigest(cache);
     CompletableFuture<Boolean> allMatch = CompletableFuture.completedFuture(true);
     for (NodeInfo node : callerLoop.getTopology().getClusterMap().getNodesList()) {
-      if (callerLoop.getNode().getPeerHealth().getState(node.getId()) != PeerHealth.State.DOWN) {
+      if (callerLoop.getNode().getPeerHealth().getState(node.getId()) == PeerHealth.State.DOWN) {
+        return CompletableFuture.completedFuture(false);
+      } else {
         CompletableFuture<Boolean> matches = new CompletableFuture<>();
         callerLoop
             .getCalls()
@@ -103,7 +117,7 @@ final class CredentialConfirmation {
                 ShardCall.of(
                     _ -> {},
                     reply -> matches.complete(reply.readLong() == expectedDigest),
-                    _ -> matches.complete(true)));
+                    _ -> matches.complete(false)));
         allMatch = allMatch.thenCombine(matches, Boolean::logicalAnd);
       }
     }
@@ -139,7 +153,9 @@ final class CredentialConfirmation {
               ShardCall.of(
                   _ -> {},
                   reply -> {
-                    if (reply.readLong() == polledDigest
+                    long nodeDigest = reply.readLong();
+                    witnessTimesNs.compute(node.getId(), (_, _) -> nodeDigest == 0 ? null : startNs);
+                    if (nodeDigest == polledDigest
                         && matchCount.incrementAndGet() > nodes.size() / 2) {
                       renewLease(startNs);
                       majorityDigest = polledDigest;
@@ -168,7 +184,12 @@ final class CredentialConfirmation {
 
   private void renewLease(long startNs) {
     authenticator.getLease().renewLease(startNs);
-    lossMarker.clear();
+    witness.recordConfirmation();
+  }
+
+  /** Returns 0 if {@code cache} is not loaded. */
+  static long computeCacheDigest(MetadataStore cache) {
+    return cache.isLoaded() ? computeDigest(cache.list(SystemKeys.CREDENTIAL_PREFIX)) : 0;
   }
 
   private static long computeDigest(SortedMap<String, SystemValue> values) {

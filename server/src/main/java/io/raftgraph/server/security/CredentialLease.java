@@ -5,6 +5,9 @@ import java.util.function.LongSupplier;
 
 /** The period in which a node may rely on its cached credentials. Thread-safe. */
 public final class CredentialLease {
+  /** Above the interval of the confirmations. */
+  static final long MAX_RECENT_AGE_NS = Duration.ofSeconds(3).toNanos();
+
   private final long timeoutNs;
   private final LongSupplier clockNs;
   private volatile long expiryNs;
@@ -24,8 +27,17 @@ public final class CredentialLease {
     return getNowNs() - expiryNs < 0;
   }
 
+  /** Returns whether the cache has each token whose creation has returned. */
+  boolean isRecent() {
+    return getAgeNs() < Math.min(timeoutNs, MAX_RECENT_AGE_NS);
+  }
+
   boolean needsRenewal() {
-    return expiryNs - getNowNs() < timeoutNs / 2;
+    return getAgeNs() > Math.min(timeoutNs, MAX_RECENT_AGE_NS) / 2;
+  }
+
+  private long getAgeNs() {
+    return getNowNs() - expiryNs + timeoutNs;
   }
 
   /** {@code confirmedAtNs} is a {@link #getNowNs} before the cache was found to be current. */

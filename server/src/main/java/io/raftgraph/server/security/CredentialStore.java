@@ -34,7 +34,10 @@ import org.slf4j.LoggerFactory;
 public final class CredentialStore {
   private static final long REVOCATION_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
   private static final long REVOCATION_CHECK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);
-  private static final long CREATION_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
+
+  /** By then, a node that lacks a new token no longer calls it invalid. */
+  private static final long CREATION_TIMEOUT_NS = CredentialLease.MAX_RECENT_AGE_NS;
+
   private static final long CREATION_CHECK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final int MAX_CREDENTIAL_COUNT = 10_000;
   private static final List<AccessRole> GRANTABLE_ROLES =
@@ -77,22 +80,21 @@ public final class CredentialStore {
       Supplier<String> tokenGenerator) {
     Node node = engine.getNode();
     MetadataStore controlCache = engine.getMetadataStore(node.getControlLoop());
-    DiskState diskState = engine.getStorage().getDiskState();
-    // A reboot is no loss: admin confirm-disk needs a lease while the metadata group waits for it.
-    boolean hasLostData =
-        !controlCache.isLoaded()
-            || (diskState != DiskState.CURRENT && diskState != DiskState.UNCONFIRMED);
-    CacheLossMarker lossMarker =
-        new CacheLossMarker(
-            node.getPlatform().getFileSystem(),
-            task -> node.getPlatform().runInBackground(Platform.Pool.IO, task),
-            authenticator.isEnabled() && hasLostData && !isFounder);
+    CredentialWitness witness =
+        new CredentialWitness(
+            node.getPlatform().getWitnessFileSystem(),
+            engine.getWal()::getWitnessGeneration,
+            CredentialConfirmation.computeCacheDigest(controlCache));
+    if (isFounder) {
+      witness.recordConfirmation();
+    }
     CredentialConfirmation confirmation =
-        new CredentialConfirmation(node.getControlLoop(), controlCache, authenticator, lossMarker);
+        new CredentialConfirmation(node.getControlLoop(), controlCache, authenticator, witness);
     for (EngineLoop loop : node.getLoops()) {
       CredentialStore store =
           new CredentialStore(
               loop, engine.getMetadataStore(loop), authenticator, confirmation, tokenGenerator);
+      store.metadata.setCredentialWitnesses(confirmation::isWitness);
       loop.getEndpoints().register(CreateCredentialRequest.class, store::createCredential);
       loop.getEndpoints().register(RevokeCredentialRequest.class, store::revokeCredential);
       loop.getEndpoints()
@@ -207,7 +209,7 @@ public final class CredentialStore {
   }
 
   /**
-   * Runs {@code respond} once the reachable nodes accept {@code created}, or at {@code deadlineNs}:
+   * Runs {@code respond} once all nodes accept {@code created}, or at {@code deadlineNs}:
    * an error would lose the only copy of its token.
    */
   private void awaitCreation(Credential created, Runnable respond, long deadlineNs) {

@@ -24,7 +24,7 @@ public final class Principal {
   private static final ErrorDetail UNCONFIRMED =
       Errors.createDetail(
           ErrorCode.UNAVAILABLE,
-          "this node cannot confirm that the access token is still valid, because it has reached neither the metadata group nor a majority of the nodes since its start or for security.credential_timeout; retry on another node. If the majority is lost, restart this node with security.allow_unconfirmed_recovery=true to use status and force-leader");
+          "this node cannot confirm that the access token is still valid, because it has reached neither the metadata group nor a majority of the nodes since its start or for security.credential_timeout; retry on another node. If the majority is lost or was rebooted, restart this node with security.allow_unconfirmed_recovery=true to use status, confirm-disk and force-leader");
 
   private final String name;
   private final BooleanSupplier isConfirmed;
@@ -57,12 +57,12 @@ public final class Principal {
   }
 
   /**
-   * A force-leader call, and the calls that any token allows, are needed to recover from a lost
+   * A force-leader or confirm-disk call, and the calls that any token allows, are needed to recover from a lost
    * majority.
    */
-  public @Nullable ErrorDetail findRefusal(AccessRole role, boolean isForceLeader) {
+  public @Nullable ErrorDetail findRefusal(AccessRole role, boolean isRecoveryCall) {
     ErrorDetail refusal = findCachedRefusal(role);
-    boolean isExempt = allowsUnconfirmedRecovery && (isForceLeader || role == AccessRole.ROLE_ANY);
+    boolean isExempt = allowsUnconfirmedRecovery && (isRecoveryCall || role == AccessRole.ROLE_ANY);
     return refusal != null || isExempt || isConfirmed.getAsBoolean() ? refusal : UNCONFIRMED;
   }
 

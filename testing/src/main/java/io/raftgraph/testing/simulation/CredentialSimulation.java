@@ -65,12 +65,6 @@ final class CredentialSimulation {
   private final List<Revocation> revocations = new ArrayList<>();
   private final Map<Integer, Long> exemptionEndsNsByNode = new HashMap<>();
 
-  /** The tokens for which a revocation was sent. */
-  private final Set<Token> revokedTokens = new HashSet<>();
-
-  /** Those of {@code revokedTokens} whose revocation a node lacked after an undetected rollback. */
-  private final Set<Token> exemptTokens = new HashSet<>();
-
   private final List<Runnable> partitionUndos = new ArrayList<>();
   private int nameCount;
   private int secretCount;
@@ -110,24 +104,6 @@ final class CredentialSimulation {
         authenticator,
         scheduler.getNowNs() == 0,
         () -> "secret-" + ++secretCount);
-    DiskState diskState = process.getEngine().getStorage().getDiskState();
-    if (!revokedTokens.isEmpty()
-        && cluster.confirmations.hasUndetectedRollback(process.machine)
-        && (diskState == DiskState.CURRENT || diskState == DiskState.UNCONFIRMED)) {
-      Set<String> revokedNames =
-          process
-              .getEngine()
-              .getMetadataStore(process.getLoops().getFirst())
-              .list(SystemKeys.CREDENTIAL_PREFIX)
-              .values()
-              .stream()
-              .map(value -> ClientConnection.parseMessage(Credential.parser(), value.bytes()))
-              .filter(Credential::getRevoked)
-              .map(Credential::getName)
-              .collect(Collectors.toSet());
-      exemptTokens.addAll(
-          Sets.filter(revokedTokens, token -> !revokedNames.contains(token.name())));
-    }
   }
 
   private void runAndCheck() {
@@ -146,7 +122,6 @@ final class CredentialSimulation {
     faults.awaitLongPauses();
     Convergence.awaitConvergence(cluster, new Clients(cluster), this::findUnmetConditions);
     Convergence.checkInternalErrors(cluster);
-    cluster.coverage.add("credentials.exempt_token", exemptTokens.size());
   }
 
   /** Replaces the partition that separates {@code previousSide} from the other nodes. */
@@ -202,7 +177,6 @@ final class CredentialSimulation {
     }
     if (validTokens.size() > OPERATOR_COUNT) {
       pendingRevocationCount++;
-      revokedTokens.add(validTokens.element());
       revokeToken(validTokens.remove());
       return;
     }
@@ -258,8 +232,8 @@ final class CredentialSimulation {
   }
 
   /**
-   * Exempts the limits in docs/operating/security.md: majorities of maps that differ in two nodes
-   * need not intersect, and a node cannot detect every restore of its disk.
+   * Exempts the limit in docs/operating/security.md: majorities of maps that differ in two nodes
+   * need not intersect.
    */
   private void checkAcceptance(SimulatedProcess process, Revocation revocation) {
     long nowNs = scheduler.getNowNs();
@@ -269,8 +243,7 @@ final class CredentialSimulation {
         > 1) {
       exemptionEndsNsByNode.put(nodeId, nowNs + CREDENTIAL_TIMEOUT.toNanos() + CHECK_INTERVAL_NS);
     }
-    if (!exemptTokens.contains(revocation.token())
-        && ageNs > CREDENTIAL_TIMEOUT.toNanos()
+    if (ageNs > CREDENTIAL_TIMEOUT.toNanos()
         && nowNs > exemptionEndsNsByNode.getOrDefault(nodeId, 0L)) {
       throw new PromiseViolation(
           "revocation",

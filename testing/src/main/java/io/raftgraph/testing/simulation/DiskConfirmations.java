@@ -57,11 +57,6 @@ final class DiskConfirmations implements ReplicaListener {
     suspectShardsByNode.remove(machine.nodeId);
   }
 
-  /** Returns whether the disk was restored from a copy, and no start has found a loss since. */
-  boolean hasUndetectedRollback(Machine machine) {
-    return undetectedRollbackNodes.contains(machine.nodeId);
-  }
-
   void recordStart(Machine machine, DiskState diskState) {
     boolean isFounding = cluster.scheduler.getNowNs() == cluster.creationTimeNs;
     if (!isFounding && diskState != DiskState.CURRENT && diskState != DiskState.UNCONFIRMED) {

@@ -223,6 +223,8 @@ class RevocationIT {
       awaitAnswer(cluster, 1, "get_routing", ROOT_TOKEN, "cluster_map");
       assertThat(callMethod(cluster, 1, "get", "{}", ROOT_TOKEN))
           .contains("security.credential_timeout");
+      assertThat(callMethod(cluster, 1, "confirm_disk", "{}", ROOT_TOKEN))
+          .doesNotContain("security.credential_timeout");
       String request = "{\"shard\":1,\"node\":1,\"accept_data_loss\":true}";
       await()
           .atMost(TestCluster.TIMEOUT)

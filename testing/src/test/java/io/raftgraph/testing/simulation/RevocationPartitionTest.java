@@ -1,5 +1,11 @@
 package io.raftgraph.testing.simulation;
 
+import io.raftgraph.protocol.v1.ForceLeaderRequest;
+import io.raftgraph.protocol.v1.ForceLeaderResponse;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import io.raftgraph.server.security.Principal;
 import static io.raftgraph.testing.simulation.Scheduler.MILLISECOND_NS;
 import static io.raftgraph.testing.simulation.Scheduler.SECOND_NS;
 import static java.util.Objects.requireNonNull;
@@ -111,7 +117,6 @@ class RevocationPartitionTest {
   }
 
   @Test
-  @ExpectedFailure("a disk that is restored across a reboot confirms a revoked token")
   void restoredAndRebootedNodeDoesNotConfirmARevokedToken() {
     SimulatedFileSystem.Image backup = fourthMachine.disk.captureImage();
     revokeToken().join();
@@ -119,6 +124,65 @@ class RevocationPartitionTest {
     cluster.cutPower(fourthMachine, 0);
     fourthMachine.disk.restoreImage(backup);
     assertFourOtherNodesRefuseToken();
+  }
+
+  @Test
+  void nodeWhoseDiskIsRestoredWithoutAWalWriteDoesNotConfirmARevokedToken() {
+    SimulatedFileSystem.Image current = fourthMachine.disk.captureImage();
+    revokeToken().join();
+    cluster.crashNode(fourthMachine, 0);
+    Map<String, byte[]> files = new HashMap<>(fourthMachine.disk.captureImage().files());
+    files.replaceAll((path, bytes) -> path.startsWith("metadata") ? current.files().get(path) : bytes);
+    fourthMachine.disk.restoreImage(new SimulatedFileSystem.Image(files, current.directories()));
+
+    assertFourOtherNodesRefuseToken();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void forceLeaderCountsNoEmptiedNodeWithoutReplicasAsAWitness(boolean isEmptied) {
+    partitionMachines(List.of());
+    List<Integer> shardNodes = cluster.findNewestTopology().orElseThrow().getReplicaNodes(0);
+    List<Machine> spareMachines =
+        otherMachines.stream().filter(machine -> !shardNodes.contains(machine.nodeId)).toList();
+    Machine spareMachine = spareMachines.getLast();
+    cluster.getMachines().stream()
+        .filter(machine -> !otherMachines.contains(machine))
+        .forEach(machine -> cluster.crashNode(machine, 1000 * SECOND_NS));
+    cluster.crashNode(spareMachine, 0);
+    if (isEmptied) {
+      spareMachine.disk.wipe();
+    }
+    scheduler.runFor(10 * SECOND_NS);
+    metadataMachine = fourthMachine;
+
+    var response = sendRequest(ForceLeaderRequest.newBuilder().setAcceptDataLoss(true).build());
+
+    assertThat(
+            BlockingCluster.parseResponse(response, ForceLeaderResponse.parser())
+                .getPlan()
+                .getRevokesTokens())
+        .isEqualTo(isEmptied);
+  }
+
+  @Test
+  void restartedNodeWithItsDiskStillCompletesAMajority() {
+    partitionMachines(otherMachines);
+    cluster.crashNode(fourthMachine, 0);
+    scheduler.runFor(3 * CREDENTIAL_TIMEOUT.toNanos());
+
+    assertThat(listAcceptingNodes()).contains(fourthMachine.nodeId);
+  }
+
+  @Test
+  void nodeThatMayHaveMissedACreationDoesNotCallTheTokenInvalid() {
+    var request = CreateCredentialRequest.newBuilder().setName("new").addRoles(AccessRole.ROLE_READ);
+    sendRequest(request.build()).join();
+
+    assertThatThrownBy(() -> authenticate(otherMachines.getLast().nodeId, "unknown"))
+        .hasMessageStartingWith("UNAVAILABLE");
+    assertThatThrownBy(() -> authenticate(metadataMachine.nodeId, "unknown"))
+        .hasMessageStartingWith("UNAUTHENTICATED");
   }
 
   @Test
@@ -185,12 +249,13 @@ class RevocationPartitionTest {
     return authenticatorsByNode.keySet().stream().filter(this::acceptsToken).toList();
   }
 
+  private Principal authenticate(int nodeId, String token) {
+    return requireNonNull(authenticatorsByNode.get(nodeId)).authenticate("Bearer " + token, false);
+  }
+
   private boolean acceptsToken(int nodeId) {
     try {
-      return requireNonNull(authenticatorsByNode.get(nodeId))
-              .authenticate("Bearer " + TOKEN, false)
-              .findRefusal(AccessRole.ROLE_READ)
-          == null;
+      return authenticate(nodeId, TOKEN).findRefusal(AccessRole.ROLE_READ) == null;
     } catch (RaftGraphException _) {
       return false;
     }
