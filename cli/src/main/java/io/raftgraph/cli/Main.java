@@ -48,6 +48,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
@@ -100,6 +101,8 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
+    // Some locales format the numbers in ids and messages with other digits than ASCII.
+    Locale.setDefault(Locale.Category.FORMAT, Locale.ROOT);
     for (int index = 0; index < arguments.length; index++) {
       // The JVM replaces the bytes that it cannot decode, which would merge different keys.
       if (arguments[index].indexOf(REPLACEMENT_CHARACTER) >= 0) {

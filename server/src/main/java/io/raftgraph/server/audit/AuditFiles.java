@@ -13,6 +13,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 
 /**
  * The numbered files of one category. A file is only appended to and never renamed, which suits log
@@ -28,7 +29,7 @@ record AuditFiles(Path directory, String prefix, long maxBytes) {
     List<Path> files = listFiles();
     if (files.isEmpty() || Files.size(files.getLast()) >= maxBytes / FILE_COUNT) {
       int number = files.isEmpty() ? 1 : parseNumber(files.getLast()) + 1;
-      files.add(directory.resolve("%s-%08d.jsonl".formatted(prefix, number)));
+      files.add(directory.resolve(String.format(Locale.ROOT, "%s-%08d.jsonl", prefix, number)));
     }
     try (FileChannel file = FileChannel.open(files.getLast(), CREATE, READ, WRITE)) {
       long size = file.size();
