@@ -7,4 +7,4 @@
 - Rejected: The same rule after every start or reboot. Without the metadata group, one restart could then end a bare majority for good, and `admin confirm-disk` would be refused where it is needed.
 - Test: `CredentialSimulation`. Without the fix, 9 of the first 100 seeds fail.
 - Cost: If the metadata group is lost, emptied nodes no longer give the survivors a majority, so `force-leader` can need `security.allow_unconfirmed_recovery`.
-- Limit: A node does not notice every return to an older cache: a disk copy that is restored across a reboot, or a restart after a full disk has refused the cache. Both were found by reading.
+- Limit: A node does not notice every return to an older cache: a disk copy that is restored across a reboot, or a restart after a full disk has refused the cache. Both were found by reading. [A proof](../credential-witness.md) has since replaced this rule.

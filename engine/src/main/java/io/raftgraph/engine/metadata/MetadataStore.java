@@ -1,6 +1,5 @@
 package io.raftgraph.engine.metadata;
 
-import java.util.function.IntPredicate;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.shard.SystemValueCalls;
 import io.raftgraph.graph.state.SystemValue;
@@ -12,6 +11,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -58,7 +58,8 @@ final class PlanCoordinator {
   private int metadataNodeId;
   private long metadataVersion;
 
-  PlanCoordinator(EngineLoop loop, MetadataStore metadata, ForceLeaderRequest request, RequestContext context) {
+  PlanCoordinator(
+      EngineLoop loop, MetadataStore metadata, ForceLeaderRequest request, RequestContext context) {
     this.loop = loop;
     this.metadata = metadata;
     this.request = request;
@@ -127,7 +128,13 @@ final class PlanCoordinator {
           transientState.orElse("this node has stalled")
               + "; nothing was changed, so repeat the request");
     } else if (planner.isPlanNeeded()) {
-      preparePlan(checkPlan(planner.createPlan(id, loop.getWallTimeMs(), context.getPrincipal(), metadata.getCredentialWitnesses())));
+      preparePlan(
+          checkPlan(
+              planner.createPlan(
+                  id,
+                  loop.getWallTimeMs(),
+                  context.getPrincipal(),
+                  metadata.getCredentialWitnesses())));
     } else {
       sendResponse(
           checkPlan(RecoveryPlans.getPlan(map)), "No group needs a new plan. The last one was:\n");

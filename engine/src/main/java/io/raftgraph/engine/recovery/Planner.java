@@ -1,6 +1,5 @@
 package io.raftgraph.engine.recovery;
 
-import java.util.function.IntPredicate;
 import io.raftgraph.engine.runtime.RecoveryPlans;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ClusterMap;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -80,7 +80,8 @@ final class Planner {
   }
 
   /** Returns the plan, in which {@code operatorName} is the credential of the request. */
-  RecoveryPlan createPlan(long id, long wallTimeMs, String operatorName, IntPredicate credentialWitnesses) {
+  RecoveryPlan createPlan(
+      long id, long wallTimeMs, String operatorName, IntPredicate credentialWitnesses) {
     int epoch =
         1 + reportsByNode.values().stream().mapToInt(NodeReport::highestEpoch).max().orElse(0);
     if (epoch > HistoryEpochs.MAX_EPOCH) {
@@ -173,8 +174,8 @@ final class Planner {
   }
 
   /**
-   * A revocation is acknowledged once a majority of all nodes has cached it. An emptied, restored or
-   * rebooted node may have been one of them.
+   * A revocation is acknowledged once a majority of all nodes has cached it. An emptied, restored
+   * or rebooted node may have been one of them.
    */
   private boolean mayHaveMissedRevocation(IntPredicate credentialWitnesses) {
     long cacheCount =

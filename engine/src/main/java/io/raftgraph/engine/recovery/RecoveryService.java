@@ -29,7 +29,9 @@ public final class RecoveryService {
       loop.getEndpoints()
           .register(
               ForceLeaderRequest.class,
-              (request, context) -> new PlanCoordinator(loop, controlPlane.getStore(loop), request, context).surveyNodes());
+              (request, context) ->
+                  new PlanCoordinator(loop, controlPlane.getStore(loop), request, context)
+                      .surveyNodes());
     }
     PlanStore store = new PlanStore(node.getControlLoop(), controlPlane, executors);
     new Fence(

@@ -1,10 +1,10 @@
 package io.raftgraph.server.api;
 
-import io.raftgraph.protocol.v1.ConfirmDiskRequest;
 import com.google.protobuf.Message;
 import io.grpc.MethodDescriptor;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.AccessRole;
+import io.raftgraph.protocol.v1.ConfirmDiskRequest;
 import io.raftgraph.protocol.v1.DescribeNodeRequest;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.ForceLeaderRequest;
@@ -67,7 +67,10 @@ public record ApiMethod(
     // Peers refuse a node on a new host until replace-node has described it.
     return requestPrototype instanceof DescribeNodeRequest
         ? principal.findCachedRefusal(role)
-        : principal.findRefusal(role, requestPrototype instanceof ForceLeaderRequest || requestPrototype instanceof ConfirmDiskRequest);
+        : principal.findRefusal(
+            role,
+            requestPrototype instanceof ForceLeaderRequest
+                || requestPrototype instanceof ConfirmDiskRequest);
   }
 
   public boolean isUnary() {

@@ -1,7 +1,5 @@
 package io.raftgraph.server.security;
 
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.raftgraph.engine.metadata.MetadataStore;
@@ -15,18 +13,20 @@ import io.raftgraph.graph.state.SystemValue;
 import io.raftgraph.protocol.v1.Credential;
 import io.raftgraph.protocol.v1.NodeInfo;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Renews a node's {@link CredentialLease} when a majority of all nodes, or the metadata group, has
  * the same credentials. A revocation is acknowledged only once both have it, so a node that has
- * missed it gets no further renewal. A node without a {@link CredentialWitness} counts in no majority,
- * not even its own: it may have refilled its cache from a node that missed a revocation. Nor does a
- * node that has failed to store its credentials, because a restart would lose them. Runs on the
- * control loop.
+ * missed it gets no further renewal. A node without a {@link CredentialWitness} counts in no
+ * majority, not even its own: it may have refilled its cache from a node that missed a revocation.
+ * Nor does a node that has failed to store its credentials, because a restart would lose them. Runs
+ * on the control loop.
  */
 final class CredentialConfirmation {
   private static final long CHECK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -68,7 +68,10 @@ final class CredentialConfirmation {
             (caller, _) ->
                 caller
                     .reply()
-                    .writeLong(durableDigest == digest && digest != 0 && witness.tryRecordDigest(digest) ? digest : 0));
+                    .writeLong(
+                        durableDigest == digest && digest != 0 && witness.tryRecordDigest(digest)
+                            ? digest
+                            : 0));
     if (authenticator.isEnabled()) {
       loop.scheduleRepeating(CHECK_INTERVAL_NS, this::confirmCredentials);
     }
@@ -95,8 +98,8 @@ final class CredentialConfirmation {
   }
 
   /**
-   * Returns whether each node answers before {@code deadlineNs} that it has the credentials in {@code
-   * cache}. Runs and completes on {@code callerLoop}, which owns {@code cache}.
+   * Returns whether each node answers before {@code deadlineNs} that it has the credentials in
+   * {@code cache}. Runs and completes on {@code callerLoop}, which owns {@code cache}.
    */
   static CompletableFuture<Boolean> compareCaches(
       EngineLoop callerLoop, MetadataStore cache, long deadlineNs) {
@@ -154,7 +157,8 @@ final class CredentialConfirmation {
                   _ -> {},
                   reply -> {
                     long nodeDigest = reply.readLong();
-                    witnessTimesNs.compute(node.getId(), (_, _) -> nodeDigest == 0 ? null : startNs);
+                    witnessTimesNs.compute(
+                        node.getId(), (_, _) -> nodeDigest == 0 ? null : startNs);
                     if (nodeDigest == polledDigest
                         && matchCount.incrementAndGet() > nodes.size() / 2) {
                       renewLease(startNs);

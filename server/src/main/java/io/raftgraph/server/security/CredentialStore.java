@@ -6,7 +6,6 @@ import io.raftgraph.engine.Engine;
 import io.raftgraph.engine.metadata.MetadataStore;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Node;
-import io.raftgraph.engine.runtime.Platform;
 import io.raftgraph.engine.runtime.RequestContext;
 import io.raftgraph.engine.wire.SystemKeys;
 import io.raftgraph.graph.state.SystemValue;
@@ -20,7 +19,6 @@ import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ListCredentialsRequest;
 import io.raftgraph.protocol.v1.ListCredentialsResponse;
 import io.raftgraph.protocol.v1.RevokeCredentialRequest;
-import io.raftgraph.storage.wal.WalRecovery.DiskState;
 import java.io.UncheckedIOException;
 import java.util.EnumSet;
 import java.util.List;
@@ -209,8 +207,8 @@ public final class CredentialStore {
   }
 
   /**
-   * Runs {@code respond} once all nodes accept {@code created}, or at {@code deadlineNs}:
-   * an error would lose the only copy of its token.
+   * Runs {@code respond} once all nodes accept {@code created}, or at {@code deadlineNs}: an error
+   * would lose the only copy of its token.
    */
   private void awaitCreation(Credential created, Runnable respond, long deadlineNs) {
     Runnable retry =

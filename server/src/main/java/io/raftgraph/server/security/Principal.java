@@ -57,8 +57,8 @@ public final class Principal {
   }
 
   /**
-   * A force-leader or confirm-disk call, and the calls that any token allows, are needed to recover from a lost
-   * majority.
+   * A force-leader or confirm-disk call, and the calls that any token allows, are needed to recover
+   * from a lost majority.
    */
   public @Nullable ErrorDetail findRefusal(AccessRole role, boolean isRecoveryCall) {
     ErrorDetail refusal = findCachedRefusal(role);

@@ -1,15 +1,10 @@
 package io.raftgraph.testing.simulation;
 
-import io.raftgraph.protocol.v1.ForceLeaderRequest;
-import io.raftgraph.protocol.v1.ForceLeaderResponse;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.raftgraph.server.security.Principal;
 import static io.raftgraph.testing.simulation.Scheduler.MILLISECOND_NS;
 import static io.raftgraph.testing.simulation.Scheduler.SECOND_NS;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.Message;
 import io.raftgraph.engine.runtime.Topology;
@@ -17,12 +12,15 @@ import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.AccessRole;
 import io.raftgraph.protocol.v1.CreateCredentialRequest;
 import io.raftgraph.protocol.v1.CreateCredentialResponse;
+import io.raftgraph.protocol.v1.ForceLeaderRequest;
+import io.raftgraph.protocol.v1.ForceLeaderResponse;
 import io.raftgraph.protocol.v1.MembershipChange;
 import io.raftgraph.protocol.v1.RevokeCredentialRequest;
 import io.raftgraph.server.security.AccessTokens;
 import io.raftgraph.server.security.Authenticator;
 import io.raftgraph.server.security.CredentialLease;
 import io.raftgraph.server.security.CredentialStore;
+import io.raftgraph.server.security.Principal;
 import io.raftgraph.storage.simulation.SimulatedFileSystem;
 import io.raftgraph.testing.ExpectedFailure;
 import java.time.Duration;
@@ -36,6 +34,8 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Seven nodes, of which three are partitioned before a revocation. Its majority consists of the
@@ -132,7 +132,8 @@ class RevocationPartitionTest {
     revokeToken().join();
     cluster.crashNode(fourthMachine, 0);
     Map<String, byte[]> files = new HashMap<>(fourthMachine.disk.captureImage().files());
-    files.replaceAll((path, bytes) -> path.startsWith("metadata") ? current.files().get(path) : bytes);
+    files.replaceAll(
+        (path, bytes) -> path.startsWith("metadata") ? current.files().get(path) : bytes);
     fourthMachine.disk.restoreImage(new SimulatedFileSystem.Image(files, current.directories()));
 
     assertFourOtherNodesRefuseToken();
@@ -176,7 +177,8 @@ class RevocationPartitionTest {
 
   @Test
   void nodeThatMayHaveMissedACreationDoesNotCallTheTokenInvalid() {
-    var request = CreateCredentialRequest.newBuilder().setName("new").addRoles(AccessRole.ROLE_READ);
+    var request =
+        CreateCredentialRequest.newBuilder().setName("new").addRoles(AccessRole.ROLE_READ);
     sendRequest(request.build()).join();
 
     assertThatThrownBy(() -> authenticate(otherMachines.getLast().nodeId, "unknown"))
