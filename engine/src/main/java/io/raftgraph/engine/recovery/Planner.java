@@ -179,9 +179,9 @@ final class Planner {
    */
   private boolean mayHaveMissedRevocation(IntPredicate credentialWitnesses) {
     long cacheCount =
-        reportsByNode.keySet().stream()
-            .filter(credentialWitnesses::test)
-            .map(reportsByNode::get)
+        reportsByNode.entrySet().stream()
+            .filter(entry -> credentialWitnesses.test(entry.getKey()))
+            .map(Map.Entry::getValue)
             .filter(
                 report -> report.replicas().stream().noneMatch(NodeReport.ReplicaReport::isJoining))
             .count();
