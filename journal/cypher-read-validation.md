@@ -26,6 +26,9 @@ that it has in this state: it returned that version, or it omitted the element a
 | A scan or an index lookup that ran to its end | Its conditions, and the hashes of its vertices |
 | A vertex | The statement's cache. After a batch, a fingerprint |
 
+The first version kept each read apart, so 1,000 rows that each read the same 1,000 edges exceeded the memory limit. A repeat of a complete read now
+adds only the edges in which it differs, and marks them as changed.
+
 A vertex also stands for its out edges, because the cookbook's spending limit writes the payer to serialize payments. So a statement that may change
 a vertex reads each vertex before it expands it. That was not enough: the seeded check has spellings that read the same edges at their target, where
 they lag. `InHalfCheck` repeats such reads at the written vertex.

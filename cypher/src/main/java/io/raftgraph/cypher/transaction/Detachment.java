@@ -41,7 +41,7 @@ final class Detachment {
     this.vertex = vertex;
     this.graph = graph;
     this.validator = validator;
-    readSets = validator.listEdgeReads();
+    readSets = validator.listEdgeReads().stream().filter(reads -> !reads.isEmpty()).toList();
     readSets.stream()
         .flatMap(reads -> reads.findReads(vertex))
         .forEach(
@@ -59,6 +59,9 @@ final class Detachment {
   }
 
   void addEdge(Edge edge) {
+    if (readSets.isEmpty()) {
+      return;
+    }
     if (readSets.stream().anyMatch(reads -> reads.couldHaveSeen(edge.id()))) {
       addLists(
           edge.id().source().equals(vertex) ? Direction.OUT : Direction.IN,

@@ -32,7 +32,12 @@ final class EdgeRead {
 
   /** Records that the expansion has no further edge of this source. */
   void finish() {
-    isComplete = edgeCount < expansion.limit();
+    isComplete |= edgeCount < expansion.limit();
+  }
+
+  /** Returns whether the read has returned all edges of its selection. */
+  boolean isComplete() {
+    return isComplete;
   }
 
   /** Returns a hash of this read together with the edge that has {@code edgeHash}. */

@@ -1,5 +1,6 @@
 package io.raftgraph.cypher.transaction;
 
+import io.raftgraph.cypher.graph.Condition;
 import static io.raftgraph.cypher.transaction.ElementHashes.ENTRY_BYTES;
 import static io.raftgraph.cypher.transaction.ElementHashes.MISSING;
 import static io.raftgraph.cypher.transaction.ElementHashes.hashEdge;
@@ -23,9 +24,21 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads of edges, with the version of each edge that they have returned. */
 final class EdgeReads {
-  private static final int READ_BYTES = 256;
+  private static final int READ_BYTES = 320;
   private static final int IN_HALF_BYTES = 32;
   private static final int LIST_BYTES = 96;
+
+  /** In place of a version: two reads disagree, so no state of the edge agrees with both. */
+  private static final long CHANGED = -2;
+
+  /** What a read asks for, and whether its in halves are recorded. */
+  record Selection(
+      Expansion.Source source,
+      Direction direction,
+      Set<String> labels,
+      Set<String> neighborLabels,
+      List<Condition> conditions,
+      boolean hasInHalves) {}
 
   /** An edge that {@code read} has returned at its target. */
   private record InHalf(EdgeRead read, long edgeHash) {}
@@ -38,12 +51,15 @@ final class EdgeReads {
   /** The reads with a neighbor, by each of their two vertices. */
   private final Map<VertexId, List<EdgeRead>> pairReads = new HashMap<>();
 
+  /** Rows often repeat a read, which then costs memory only for its differences. */
+  private final Map<Selection, EdgeRead> lastReads = new HashMap<>();
+
   private final Map<VertexId, List<InHalf>> inHalvesBySource = new HashMap<>();
 
   /** By {@link EdgeRead#getEntryKey}. */
   private final Long2LongHashMap returnedVersions = new Long2LongHashMap(MISSING);
 
-  /** The first result of reading an edge by its identity, or 0, by the edge's hash. */
+  /** The result of reading an edge by its identity, or 0, by the edge's hash. */
   private final Long2LongHashMap lookedUpVersions = new Long2LongHashMap(MISSING);
 
   /** What the statement's own batches have since made of an edge, which replaces what was read. */
@@ -57,8 +73,15 @@ final class EdgeReads {
     this.budget = budget;
   }
 
-  EdgeRead addRead(Expansion expansion, Expansion.Source source) {
+  /** Returns a new read, or an earlier one of {@code selection} that is complete. */
+  EdgeRead beginRead(Expansion expansion, Selection selection) {
+    EdgeRead earlier = lastReads.get(selection);
+    if (earlier != null && earlier.isComplete()) {
+      return earlier;
+    }
+    Expansion.Source source = selection.source();
     EdgeRead read = new EdgeRead(++readCount, expansion, source);
+    lastReads.put(selection, read);
     retainBytes(READ_BYTES);
     expansion.edgeConditions().forEach(condition -> conditionNames.add(condition.property()));
     VertexId neighbor = source.neighbor();
@@ -72,7 +95,16 @@ final class EdgeReads {
   /** With {@code isInHalf}, the edge is also among the {@link #findInHalfReads} of its source. */
   void addEdge(EdgeRead read, Edge edge, boolean isInHalf) {
     long edgeHash = hashEdge(edge.id());
-    putFirst(returnedVersions, read.getEntryKey(edgeHash), edge.version());
+    long key = read.getEntryKey(edgeHash);
+    long firstVersion = returnedVersions.get(key);
+    if (firstVersion != edge.version()) {
+      returnedVersions.put(
+          key, firstVersion == MISSING && !read.isComplete() ? edge.version() : CHANGED);
+    }
+    if (firstVersion != MISSING) {
+      return;
+    }
+    retainBytes(ENTRY_BYTES);
     if (isInHalf) {
       retainBytes(IN_HALF_BYTES);
       addToList(inHalvesBySource, edge.id().source(), new InHalf(read, edgeHash));
@@ -80,7 +112,11 @@ final class EdgeReads {
   }
 
   void addLookUp(EdgeId id, long version) {
-    putFirst(lookedUpVersions, hashEdge(id), version);
+    long edgeHash = hashEdge(id);
+    long firstVersion = lookedUpVersions.get(edgeHash);
+    retainBytes(firstVersion == MISSING ? ENTRY_BYTES : 0);
+    lookedUpVersions.put(
+        edgeHash, firstVersion == MISSING || firstVersion == version ? version : CHANGED);
   }
 
   void addCommitted(EdgeId id, long version) {
@@ -92,6 +128,10 @@ final class EdgeReads {
   /** Returns the properties that {@link #agreesWith} needs. */
   Set<String> getConditionNames() {
     return conditionNames;
+  }
+
+  boolean isEmpty() {
+    return readCount == 0 && lookedUpVersions.isEmpty();
   }
 
   boolean couldHaveSeen(EdgeId id) {
@@ -160,7 +200,11 @@ final class EdgeReads {
             getList(listReads, id.target()),
             atSource.size() <= atTarget.size() ? atSource : atTarget)
         .flatMap(List::stream)
-        .filter(read -> read.connects(id));
+        .filter(
+            read -> {
+              budget.countSteps(1);
+              return read.connects(id);
+            });
   }
 
   private <T> List<T> getList(Map<VertexId, List<T>> lists, VertexId vertex) {
@@ -173,12 +217,6 @@ final class EdgeReads {
       retainBytes(LIST_BYTES + budget.estimateBytes(vertex));
     }
     list.add(element);
-  }
-
-  private void putFirst(Long2LongHashMap versions, long key, long version) {
-    if (versions.putIfAbsent(key, version) == MISSING) {
-      retainBytes(ENTRY_BYTES);
-    }
   }
 
   private void retainBytes(long bytes) {

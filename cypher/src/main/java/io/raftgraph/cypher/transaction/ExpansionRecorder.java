@@ -56,7 +56,7 @@ final class ExpansionRecorder {
 
   private @Nullable EdgeRead beginRead() {
     if (current == null && (targets.hasEdges() || recordsInHalves())) {
-      current = reads.addRead(expansion, expansion.sources().get(sourceIndex));
+      current = reads.beginRead(expansion, new EdgeReads.Selection(expansion.sources().get(sourceIndex), expansion.direction(), expansion.labels(), expansion.neighborLabels(), expansion.edgeConditions(), recordsInHalves()));
     }
     return current;
   }

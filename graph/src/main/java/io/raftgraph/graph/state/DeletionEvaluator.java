@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.raftgraph.graph.mutation.MutationView;
 import io.raftgraph.graph.outcome.RequestIdentity;
 import io.raftgraph.graph.outcome.RequestKey;
-import io.raftgraph.graph.store.EdgeCursor;
 import io.raftgraph.graph.store.EdgeDirection;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.traversal.WindowTotal;
@@ -76,7 +75,7 @@ final class DeletionEvaluator {
     Slice owner = Slice.of(selector.getVertex().toByteArray());
     return graph.hasEdges(
         selector,
-        (direction, label, neighbor, timestampMs, _) ->
+        (direction, label, neighbor, timestampMs, _, _) ->
             !isStaged(owner, direction, label, timestampMs)
                 && !isStaged(neighbor, direction.reverse(), label, timestampMs));
   }
@@ -92,14 +91,12 @@ final class DeletionEvaluator {
             .setDirection(condition.getDirection())
             .addAllLabels(condition.getLabelsList())
             .build(),
-        (direction, _, neighbor, _, edge) -> {
+        (direction, _, neighbor, _, version, _) -> {
           graph.readBytes += COMPARISON_BYTES;
           graph.checkReadLimit();
           int shard =
               direction == EdgeDirection.OUT ? state.getShard() : state.getShardOf(neighbor);
-          // Any other edge is a pending put.
-          return !(edge instanceof EdgeCursor applied)
-              || applied.version() > maxVersions.getOrDefault(shard, 0L);
+          return version > maxVersions.getOrDefault(shard, 0L);
         });
   }
 
@@ -118,7 +115,7 @@ final class DeletionEvaluator {
                 .addLabels(label.toUtf8String())
                 .setFromMs(fromMs)
                 .build(),
-            (_, _, target, timestampMs, properties) -> {
+            (_, _, target, timestampMs, _, properties) -> {
               if (isStaged(target, EdgeDirection.IN, label, timestampMs)) {
                 total.subtractEdge(properties);
               }

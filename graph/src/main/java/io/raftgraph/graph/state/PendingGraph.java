@@ -59,6 +59,7 @@ final class PendingGraph {
         Slice label,
         Slice neighbor,
         long timestampMs,
+        long version,
         PropertySource properties);
   }
 
@@ -185,7 +186,7 @@ final class PendingGraph {
 
   /** Returns whether {@code selector} matches an edge. The cost follows the pending changes. */
   boolean hasEdges(DeleteEdges selector) {
-    return hasEdges(selector, (_, _, _, _, _) -> true);
+    return hasEdges(selector, (_, _, _, _, _, _) -> true);
   }
 
   /** Passes the edges of {@code selector} to {@code predicate} until it returns true. */
@@ -198,7 +199,7 @@ final class PendingGraph {
           cursor.vertex(), cursor.direction(), cursor.label(), edge.neighbor(), edge.key())) {
         chargePendingChange(pending.sequence, edge.neighbor().length() + edge.key().length());
       } else if (predicate.matches(
-          cursor.direction(), cursor.label(), edge.neighbor(), edge.timestampMs(), edge)) {
+          cursor.direction(), cursor.label(), edge.neighbor(), edge.timestampMs(), edge.version(), edge)) {
         return true;
       }
     }
@@ -218,6 +219,7 @@ final class PendingGraph {
               put.label,
               put.getNeighbor(),
               put.timestampMs,
+              put.edgeVersion,
               (name, reader) -> reader.wrap(put.after).find(name))) {
         return true;
       }
