@@ -35,8 +35,10 @@ they lag. `InHalfCheck` repeats such reads at the written vertex.
 
 `DETACH DELETE` writes edges without naming them. Explicit deletes would cover only out edges, and at most 10,000. A digest of all edges fails when
 two neighbors are detached together, since one cascade changes the other's list. The chosen condition, `if_edges_unchanged`, has the highest version
-that was read from each source shard: any later put exceeds it, and a delete does not. The check then found that an edge could still be updated
-between the start of the cascade and its step. A mutation with `expected_version` now waits for that deletion.
+that was read from each source shard: any later put exceeds it, and a delete does not. An edge could still be updated
+between the start of the cascade and its step. A mutation with `expected_version` now waits for that deletion. Further seeds found
+two statements that both settled one edge, so an edge that has vanished is a conflict too: the condition counts the edges that the transaction does
+not delete in another way, and `ReturnedEdges` covers the time before the cascade's own read.
 
 ## Batches
 
@@ -49,7 +51,7 @@ The version counts only if the statement has read the vertex's edges or all its 
 | Statement | Cost |
 |---|---|
 | Changes a vertex | One batched read of the vertices that it expands and has not read yet. One more expansion if it has read a written vertex's out edges at their targets |
-| Changes edges | 48 bytes of its memory limit per edge that a read returns, so about a million edges. `COUNT {}` reads the edges instead of the degree |
+| Changes edges | 48 bytes of its memory limit per edge that a read returns, so about a million edges, or a third of that with `DETACH DELETE`. `COUNT {}` reads the edges instead of the degree |
 | `DETACH DELETE` after a match of the vertex's edges | Refused if the matched lists have more than 32,768 edges |
 | Writes with `consistency: FOLLOWER` | Uses leader reads |
 | A keyed `MERGE` of a payment, as in the manual | No further request |

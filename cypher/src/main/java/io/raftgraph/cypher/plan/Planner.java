@@ -48,6 +48,7 @@ public final class Planner implements PipelineBuilder.StatementContext {
   private boolean readsWholeVertices;
   private boolean changesVertices;
   private boolean changesEdges;
+  private boolean detachesVertices;
 
   private Planner(BoundStatement statement, boolean pushdown, Set<IndexedProperty> indexes) {
     this.indexes = indexes;
@@ -71,7 +72,7 @@ public final class Planner implements PipelineBuilder.StatementContext {
         steps,
         planner.inlineSubqueries,
         planner.notifications,
-        new WriteTargets(planner.changesVertices, planner.changesEdges));
+        new WriteTargets(planner.changesVertices, planner.changesEdges, planner.detachesVertices));
   }
 
   private List<Step> planStatement() {
@@ -208,6 +209,7 @@ public final class Planner implements PipelineBuilder.StatementContext {
       case Update.Delete delete -> {
         addWriteTarget(delete.target());
         changesEdges |= delete.detach();
+        detachesVertices |= delete.detach();
       }
       // A key that the statement gives may be that of an edge which it has read.
       case Update.CreateEdge create ->

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class Detachment {
   private final VertexId vertex;
   private final StoredGraph graph;
+  private final WriteBuffer buffer;
   private final ReadValidator validator;
   private final List<EdgeReads> readSets;
 
@@ -37,7 +38,8 @@ final class Detachment {
   private boolean hasMoreEdges;
   private long edgeBytes;
 
-  Detachment(VertexId vertex, StoredGraph graph, ReadValidator validator) {
+  Detachment(VertexId vertex, StoredGraph graph, WriteBuffer buffer, ReadValidator validator) {
+    this.buffer = buffer;
     this.vertex = vertex;
     this.graph = graph;
     this.validator = validator;
@@ -59,6 +61,7 @@ final class Detachment {
   }
 
   void addEdge(Edge edge) {
+    buffer.excludeFromCondition(edge.id().getNeighbor(vertex), edge.id());
     if (readSets.isEmpty()) {
       return;
     }
@@ -67,6 +70,11 @@ final class Detachment {
           edge.id().source().equals(vertex) ? Direction.OUT : Direction.IN,
           Set.of(edge.id().label()));
     }
+    validator.markDeleted(edge.id());
+    retainEdge(edge);
+  }
+
+  private void retainEdge(Edge edge) {
     hasMoreEdges |= edges.size() == UnchangedEdges.MAX_EDGE_COUNT;
     if (!hasMoreEdges) {
       edgeBytes += graph.budget().retain(graph.budget().estimateBytes(edge));
@@ -76,6 +84,9 @@ final class Detachment {
 
   /** Checks the edges against the statement's reads. Returns null if it has read none. */
   @Nullable UnchangedEdges finishCondition() {
+    if (readSets.stream().anyMatch(reads -> reads.getReturnedEdges().hasEdges(vertex))) {
+      throw ReadValidator.createConflict();
+    }
     try {
       return direction == null ? null : createCondition(direction);
     } finally {
@@ -90,22 +101,24 @@ final class Detachment {
       graph.visitEdges(
           createExpansion(readDirection, readLabels),
           match -> {
-            addEdge(match.edge());
+            retainEdge(match.edge());
             if (hasMoreEdges) {
               throw createLimitError();
             }
           });
     }
     Map<Integer, Long> maxVersionsByShard = new HashMap<>();
-    UnchangedEdges condition = new UnchangedEdges(readDirection, readLabels, maxVersionsByShard);
+    UnchangedEdges condition = new UnchangedEdges(readDirection, readLabels, maxVersionsByShard, 0);
+    int edgeCount = 0;
     for (Edge edge : edges) {
       if (condition.selects(vertex, edge.id())) {
         validator.checkEdge(edge.id(), edge);
+        edgeCount += buffer.edges.containsKey(edge.id()) || buffer.isDeleted(edge.id()) ? 0 : 1;
         maxVersionsByShard.merge(
             graph.graph().getShard(edge.id().source()), edge.version(), Math::max);
       }
     }
-    return condition;
+    return condition.withMinEdgeCount(edgeCount);
   }
 
   private Expansion createExpansion(Direction selectedDirection, Set<String> selectedLabels) {

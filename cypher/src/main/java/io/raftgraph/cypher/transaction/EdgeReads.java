@@ -1,11 +1,11 @@
 package io.raftgraph.cypher.transaction;
 
-import io.raftgraph.cypher.graph.Condition;
 import static io.raftgraph.cypher.transaction.ElementHashes.ENTRY_BYTES;
 import static io.raftgraph.cypher.transaction.ElementHashes.MISSING;
 import static io.raftgraph.cypher.transaction.ElementHashes.hashEdge;
 
 import io.raftgraph.cypher.budget.Budget;
+import io.raftgraph.cypher.graph.Condition;
 import io.raftgraph.cypher.graph.Expansion;
 import io.raftgraph.cypher.value.Direction;
 import io.raftgraph.cypher.value.Edge;
@@ -66,10 +66,16 @@ final class EdgeReads {
   private final Long2LongHashMap committedVersions = new Long2LongHashMap(MISSING);
 
   private final Set<String> conditionNames = new HashSet<>();
+
+  /** Stays empty unless {@link #countsReturnedEdges}. */
+  private final ReturnedEdges returnedEdges = new ReturnedEdges(this::retainBytes);
+
+  private final boolean countsReturnedEdges;
   private long readCount;
   private long sizeBytes;
 
-  EdgeReads(Budget budget) {
+  EdgeReads(boolean countsReturnedEdges, Budget budget) {
+    this.countsReturnedEdges = countsReturnedEdges;
     this.budget = budget;
   }
 
@@ -105,6 +111,7 @@ final class EdgeReads {
       return;
     }
     retainBytes(ENTRY_BYTES);
+    countReturned(edge.id());
     if (isInHalf) {
       retainBytes(IN_HALF_BYTES);
       addToList(inHalvesBySource, edge.id().source(), new InHalf(read, edgeHash));
@@ -117,6 +124,13 @@ final class EdgeReads {
     retainBytes(firstVersion == MISSING ? ENTRY_BYTES : 0);
     lookedUpVersions.put(
         edgeHash, firstVersion == MISSING || firstVersion == version ? version : CHANGED);
+    if (version != 0) {
+      countReturned(id);
+    }
+  }
+
+  ReturnedEdges getReturnedEdges() {
+    return returnedEdges;
   }
 
   void addCommitted(EdgeId id, long version) {
@@ -217,6 +231,12 @@ final class EdgeReads {
       retainBytes(LIST_BYTES + budget.estimateBytes(vertex));
     }
     list.add(element);
+  }
+
+  private void countReturned(EdgeId id) {
+    if (countsReturnedEdges) {
+      returnedEdges.addEdge(id);
+    }
   }
 
   private void retainBytes(long bytes) {

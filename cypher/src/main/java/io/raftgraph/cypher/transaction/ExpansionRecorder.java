@@ -56,7 +56,16 @@ final class ExpansionRecorder {
 
   private @Nullable EdgeRead beginRead() {
     if (current == null && (targets.hasEdges() || recordsInHalves())) {
-      current = reads.beginRead(expansion, new EdgeReads.Selection(expansion.sources().get(sourceIndex), expansion.direction(), expansion.labels(), expansion.neighborLabels(), expansion.edgeConditions(), recordsInHalves()));
+      current =
+          reads.beginRead(
+              expansion,
+              new EdgeReads.Selection(
+                  expansion.sources().get(sourceIndex),
+                  expansion.direction(),
+                  expansion.labels(),
+                  expansion.neighborLabels(),
+                  expansion.edgeConditions(),
+                  recordsInHalves()));
     }
     return current;
   }

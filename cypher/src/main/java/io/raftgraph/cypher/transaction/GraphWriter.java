@@ -165,6 +165,7 @@ public final class GraphWriter {
     Edge current = reader.findCurrent(edge);
     if (current != null) {
       checkEdge(edge.id(), current);
+      validator.markDeleted(edge.id());
       buffer.putEdge(edge.id(), current.version(), null, estimateBytes(edge.id().key(), Map.of()));
       edgesDeleted++;
     }
@@ -203,7 +204,7 @@ public final class GraphWriter {
 
   /** Counts the edges of {@code id} as deleted, and returns the condition on them, if any. */
   private @Nullable UnchangedEdges detachEdges(VertexId id) {
-    Detachment detachment = new Detachment(id, graph, validator);
+    Detachment detachment = new Detachment(id, graph, buffer, validator);
     reader.expandUnrecorded(
         detachment.createExpansion(),
         new GraphReader.EdgeVisitor() {

@@ -50,6 +50,7 @@ final class OrphanDeletion {
         && condition.isViolatedBy(neighbor, edge, graph.graph().getShard(edge.id().source()))) {
       throw ReadValidator.createConflict();
     }
+    buffer.excludeFromCondition(neighbor, edge.id());
     buffer.putEdge(edge.id(), edge.version(), null, edge.id().key().length());
   }
 }

@@ -68,6 +68,11 @@ final class ReadValidator {
     }
   }
 
+  /** Records that the statement deletes {@code id}, so that its absence is no conflict. */
+  void markDeleted(EdgeId id) {
+    readSets.forEach(reads -> reads.edges().getReturnedEdges().markDeleted(id));
+  }
+
   /** Follows the last read before the {@code written} vertices are committed. */
   void checkInHalves(Collection<VertexId> written) {
     if (targets.hasVertices()) {
@@ -140,6 +145,7 @@ final class ReadValidator {
   }
 
   private void addReadSet() {
-    readSets.add(new ReadSet(new VertexReads(budget), new EdgeReads(budget)));
+    readSets.add(
+        new ReadSet(new VertexReads(budget), new EdgeReads(targets.hasDetachedVertices(), budget)));
   }
 }

@@ -169,6 +169,18 @@ final class WriteBuffer {
     return change != null && change.detached;
   }
 
+  /** Records that a stored edge of {@code endpoint} may be gone before its own deletion begins. */
+  void excludeFromCondition(VertexId endpoint, EdgeId edge) {
+    VertexChange change = vertices.get(endpoint);
+    UnchangedEdges condition = change == null ? null : change.unchangedEdges;
+    if (change != null
+        && condition != null
+        && condition.selects(endpoint, edge)
+        && !edges.containsKey(edge)) {
+      change.unchangedEdges = condition.withMinEdgeCount(Math.max(0, condition.minEdgeCount() - 1));
+    }
+  }
+
   /** Returns the written state of an edge, or null if it is unwritten or deleted. */
   @Nullable Edge findEdge(EdgeId id) {
     EdgeChange change = edges.isEmpty() ? null : edges.get(id);

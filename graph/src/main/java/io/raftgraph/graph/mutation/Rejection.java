@@ -60,9 +60,7 @@ public enum Rejection {
   VERTEX_HAS_EDGES(
       13, ErrorCode.CONDITION_FAILED, "if_no_edges is set, and the vertex has an edge"),
   EDGE_CHANGED(
-      18,
-      ErrorCode.CONDITION_FAILED,
-      "an edge has a higher version than if_edges_unchanged allows"),
+      18, ErrorCode.CONDITION_FAILED, "if_edges_unchanged is set, and an edge was put or deleted"),
   LOCK_NOT_HELD(19, ErrorCode.CONDITION_FAILED, "another holder has the lock, or it was lost"),
   /** Its description is logged with each rejection. */
   SCHEMA_VIOLATION(20, ErrorCode.INVALID_ARGUMENT, "");

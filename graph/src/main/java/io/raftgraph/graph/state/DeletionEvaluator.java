@@ -20,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.agrona.collections.MutableLong;
 
 /**
  * Logs the first and the last step of each {@link Deletion}. The deletions of a request are staged
@@ -86,18 +87,22 @@ final class DeletionEvaluator {
     condition
         .getMaxVersionsList()
         .forEach(max -> maxVersions.put(max.getShard(), max.getVersion()));
-    return graph.hasEdges(
-        delete.parseSelector().toBuilder()
-            .setDirection(condition.getDirection())
-            .addAllLabels(condition.getLabelsList())
-            .build(),
-        (direction, _, neighbor, _, version, _) -> {
-          graph.readBytes += COMPARISON_BYTES;
-          graph.checkReadLimit();
-          int shard =
-              direction == EdgeDirection.OUT ? state.getShard() : state.getShardOf(neighbor);
-          return version > maxVersions.getOrDefault(shard, 0L);
-        });
+    MutableLong edgeCount = new MutableLong();
+    boolean hasNewerEdge =
+        graph.hasEdges(
+            delete.parseSelector().toBuilder()
+                .setDirection(condition.getDirection())
+                .addAllLabels(condition.getLabelsList())
+                .build(),
+            (direction, _, neighbor, _, version, _) -> {
+              graph.readBytes += COMPARISON_BYTES;
+              graph.checkReadLimit();
+              edgeCount.increment();
+              int shard =
+                  direction == EdgeDirection.OUT ? state.getShard() : state.getShardOf(neighbor);
+              return version > maxVersions.getOrDefault(shard, 0L);
+            });
+    return hasNewerEdge || edgeCount.get() < Integer.toUnsignedLong(condition.getMinEdgeCount());
   }
 
   /**

@@ -199,7 +199,12 @@ final class PendingGraph {
           cursor.vertex(), cursor.direction(), cursor.label(), edge.neighbor(), edge.key())) {
         chargePendingChange(pending.sequence, edge.neighbor().length() + edge.key().length());
       } else if (predicate.matches(
-          cursor.direction(), cursor.label(), edge.neighbor(), edge.timestampMs(), edge.version(), edge)) {
+          cursor.direction(),
+          cursor.label(),
+          edge.neighbor(),
+          edge.timestampMs(),
+          edge.version(),
+          edge)) {
         return true;
       }
     }

@@ -97,6 +97,7 @@ final class MutationMessages {
     UnchangedEdges.Builder message =
         UnchangedEdges.newBuilder()
             .setDirection(DeleteEdges.Direction.valueOf(condition.direction().name()))
+            .setMinEdgeCount(condition.minEdgeCount())
             .addAllLabels(
                 condition.labels().stream().filter(Messages::isStorableLabel).sorted().toList());
     new TreeMap<>(condition.maxVersionsByShard())

@@ -152,6 +152,40 @@ class LostUpdateTest {
     assertThat(database.queryText("MATCH ()-[e]->() RETURN e.x")).isEqualTo("[[500]]");
   }
 
+  /** Both would otherwise report the same edge as theirs. */
+  @ParameterizedTest
+  @CsvSource({"'a, e', 1", "'a, e', 2", "'b, e', 1", "'b, e', 2"})
+  void detachDeleteConflictsWithTheDeletionOfAnEdgeThatItHasRead(String targets, int batchIndex) {
+    var _ =
+        runBefore(
+            batchIndex,
+            request -> request instanceof TraverseRequest || request instanceof WriteRequest,
+            "MATCH ()-[e]->() DELETE e");
+
+    assertThat(
+            catchError(
+                    () -> database.run("MATCH (a:n {key: 'a'})-[e]->(b) DETACH DELETE " + targets))
+                .getKind())
+        .isEqualTo(ErrorKind.WRITE_CONFLICT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "MATCH (v)-[e]-() DETACH DELETE v",
+        "MATCH (v)-[e]-() CALL (v) { DETACH DELETE v } IN TRANSACTIONS OF 1 ROW",
+        "MATCH (v)-[e]-() CALL (v, e) { DELETE e DETACH DELETE v } IN TRANSACTIONS OF 3 ROWS",
+        "MATCH (v)-[e]-() CALL (v, e) { MATCH (v)-[f]-() SET f.x = 1 DETACH DELETE v } IN TRANSACTIONS OF 2 ROWS"
+      })
+  void detachDeletesOfNeighborsDoNotConflictWithEachOther(String text) {
+    database.run(
+        "UNWIND range(1, 6) AS i CREATE (:n {key: 'k' + i}) WITH count(*) AS n MATCH (a), (b) CREATE (a)-[:e]->(b)");
+
+    database.run(text);
+
+    assertThat(store.getAllVertices()).isEmpty();
+  }
+
   @Test
   void detachDeleteIgnoresEdgesThatItHasNotRead() {
     Transaction transaction = database.begin(false);

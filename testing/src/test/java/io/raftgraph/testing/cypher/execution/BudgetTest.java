@@ -60,10 +60,12 @@ class BudgetTest {
   @Test
   void rowsThatRepeatAReadBeforeAWriteShareItsMemory() {
     TestDatabase hub = new TestDatabase();
-    hub.run("CREATE (a:n {key: 'a'}) WITH a UNWIND range(1, 1000) AS i CREATE (a)-[:e {i: i}]->(a)");
+    hub.run(
+        "CREATE (a:n {key: 'a'}) WITH a UNWIND range(1, 1000) AS i CREATE (a)-[:e {i: i}]->(a)");
 
     TestDatabase.Result result =
-        hub.run("UNWIND range(1, 1000) AS i MATCH (:n {key: 'a'})-[e]->() WHERE e.i = i SET e.x = 1");
+        hub.run(
+            "UNWIND range(1, 1000) AS i MATCH (:n {key: 'a'})-[e]->() WHERE e.i = i SET e.x = 1");
 
     assertThat(result.summary().counters().propertiesSet()).isEqualTo(1000);
   }
