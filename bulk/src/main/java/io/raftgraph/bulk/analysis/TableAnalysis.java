@@ -1,5 +1,10 @@
 package io.raftgraph.bulk.analysis;
 
+import io.raftgraph.bulk.stored.StoredGraph;
+import io.raftgraph.bulk.input.FieldType;
+import io.raftgraph.bulk.column.ColumnType;
+import io.raftgraph.bulk.inference.DeclaredTypes;
+import java.util.Collection;
 import io.raftgraph.bulk.column.Column;
 import io.raftgraph.bulk.conversion.IdentityCheck;
 import io.raftgraph.bulk.conversion.LongKeys;
@@ -36,7 +41,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class TableAnalysis {
   private final TableLayout layout;
-  private final InputFile file;
+  private final ColumnMapping options;
+private final InputFile file;
   private final long pathHash;
   private final ImportIndexes indexes;
   private final long firstRowId;
@@ -47,7 +53,10 @@ final class TableAnalysis {
   /** The columns whose type an option sets. */
   private final Set<Column> overriddenColumns = new HashSet<>();
 
-  private final RowSample sample = new RowSample(List.of(), 0);
+  /** The columns whose values can decide their type, or refuse the file. */
+private final List<Column> observedColumns;
+
+private final RowSample sample = new RowSample(List.of(), 0);
   private final TableStatistics statistics;
   private @Nullable Column timestamp;
   private long rowCount;
@@ -66,8 +75,8 @@ final class TableAnalysis {
       Runnable indexRows) {}
 
   /** A row's id is {@code firstRowId} plus its index, and must be unique within the import. */
-  TableAnalysis(TableLayout layout, ColumnMapping options, ImportIndexes indexes, long firstRowId)
-      throws IOException {
+  TableAnalysis(TableLayout layout, ColumnMapping options, ImportIndexes indexes, long firstRowId, DeclaredTypes declared) throws IOException {
+this.options = options;
     this.layout = layout;
     this.indexes = indexes;
     this.firstRowId = firstRowId;
@@ -99,7 +108,8 @@ final class TableAnalysis {
                         }));
     Column.checkDistinctNames(file, columns);
     properties = columns;
-    statistics = createStatistics();
+observedColumns = columns.stream().filter(column -> isObserved(column, declared)).toList();
+statistics = createStatistics();
   }
 
   void analyzeRows(Consumer<String> warnings) {
@@ -129,12 +139,21 @@ final class TableAnalysis {
             });
     statistics.requireValidTimestamp();
     identities.checkLongKeys(longKeys);
+    Collection<Row> sampledRows = sample.getRowsByIndex().values();
+    identities.checkShortMasks(sampledRows);
+    BuiltInFieldCheck fieldCheck = new BuiltInFieldCheck(layout, options, parser);
+    properties.stream().filter(column -> !overriddenColumns.contains(column)).forEach(column -> fieldCheck.checkColumn(column, sampledRows, warnings));
     if (layout.element() instanceof TableLayout.EdgeMapping && sample.getRowsByIndex().size() > 1) {
       identities.reportTotalsEdge(sample.getRowsByIndex().lastEntry().getValue(), warnings);
     }
   }
 
-  List<String> getPropertyNames() {
+  /** The label index must be complete. */
+  void checkStoredKeys(StoredGraph graph) {
+    identities.checkLeadingZeros(sample.getRowsByIndex().values(), graph);
+  }
+
+List<String> getPropertyNames() {
     return properties.stream().map(Column::name).toList();
   }
 
@@ -154,7 +173,7 @@ final class TableAnalysis {
         timestamp,
         parser,
         indexes,
-        new TableSource.Rows(firstRowId, rowCount, lastIndex, rowHasher, identities));
+        new TableSource.Rows(firstRowId, rowCount, lastIndex, options.usesEmptyKey() ? null : rowHasher, identities));
   }
 
   private List<VertexId> readSampledEndpoints() {
@@ -172,17 +191,16 @@ final class TableAnalysis {
   }
 
   private TableStatistics createStatistics() {
-    return new TableStatistics(
-        file,
-        parser,
-        properties.stream()
-            .filter(
-                column ->
-                    column.type() == null
-                        || (overriddenColumns.contains(column)
-                            && column.type().element().isNumeric()))
-            .toList(),
-        timestamp);
+    return new TableStatistics(file, parser, observedColumns, timestamp); }
+
+  private boolean isObserved(Column column, DeclaredTypes declared) {
+    ColumnType type = column.type();
+    if (type == null) {
+      return true;
+    } else if (overriddenColumns.contains(column)) {
+      return type.element().isNumeric();
+    }
+    return type.element() == FieldType.STRING && (type.isArray() || declared.hasNonStringType(column.name()));
   }
 
   private AnalyzedChunk analyzeChunk(List<Row> rows, long firstRowIndex) {
@@ -194,7 +212,7 @@ final class TableAnalysis {
           case TableLayout.VertexMapping vertices ->
               () -> wellFormedRows.forEach(vertices.observer());
           case TableLayout.EdgeMapping edges ->
-              edges.key() == null ? hashRows(edges, rows, firstRowIndex) : () -> {};
+              edges.key() == null && !options.usesEmptyKey() ? hashRows(edges, rows, firstRowIndex) : () -> {};
         };
     return new AnalyzedChunk(
         chunkStatistics,

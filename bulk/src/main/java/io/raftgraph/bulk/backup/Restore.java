@@ -1,5 +1,7 @@
 package io.raftgraph.bulk.backup;
 
+import io.raftgraph.protocol.v1.ClusterMap;
+import io.raftgraph.bulk.HistoryCheck;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.raftgraph.bulk.BulkException;
 import io.raftgraph.bulk.ParallelTasks;
@@ -44,6 +46,11 @@ public record Restore(boolean isResume, PrintWriter errorOutput) {
             "the cluster has an incomplete restore of another backup, which may still write; use a new cluster");
       }
       if (isSameBackup && stored.getComplete()) {
+ClusterMap map = client.getTopology().routing().getClusterMap();
+// The state does not say whether the restore ended before or after the rebuild.
+if (HistoryCheck.getPlanId(map) != 0) {
+  throw new HistoryCheck(map, "unless this restore was completed after that, restore into a new cluster. Nothing was written").createError();
+}
         errorOutput.println("The restore was already complete; nothing was written.");
       } else {
         RestoreState started =
@@ -94,12 +101,13 @@ public record Restore(boolean isResume, PrintWriter errorOutput) {
   private void writeBackup(
       RaftGraphClient client, BackupDirectory directory, Manifest manifest, RestoreState state)
       throws Exception {
-    AtomicInteger restoredCount = new AtomicInteger();
+    HistoryCheck history = new HistoryCheck(client.getTopology().routing().getClusterMap(), "repeat the restore with --resume, which writes all rows again");
+AtomicInteger restoredCount = new AtomicInteger();
     ParallelTasks.runForEach(
         manifest.shards(),
         PARALLEL_FILE_COUNT,
         file -> {
-          RowWriter writer = new RowWriter(client, state);
+          RowWriter writer = new RowWriter(client, state, history);
           directory.readRows(file.shard(), writer::addRow);
           writer.flushRows();
           errorOutput.printf(

@@ -1,5 +1,6 @@
 package io.raftgraph.bulk.backup;
 
+import io.raftgraph.bulk.HistoryCheck;
 import io.raftgraph.client.RaftGraphClient;
 import io.raftgraph.protocol.v1.Edge;
 import io.raftgraph.protocol.v1.Mutation;
@@ -17,10 +18,12 @@ final class RowWriter {
 
   private final RaftGraphClient client;
   private final WriteRequest.Builder batch;
-  private int byteCount;
+  private final HistoryCheck history;
+private int byteCount;
 
   /** The batches fence those of the earlier runs of {@code restore}. */
-  RowWriter(RaftGraphClient client, RestoreState restore) {
+  RowWriter(RaftGraphClient client, RestoreState restore, HistoryCheck history) {
+this.history = history;
     batch =
         WriteRequest.newBuilder()
             .setTimeoutMs(TIMEOUT_MS)
@@ -42,7 +45,7 @@ final class RowWriter {
 
   void flushRows() {
     if (batch.getMutationsCount() > 0) {
-      client.write(batch.build());
+      history.checkResponse(client.write(batch.build()));
       batch.clearMutations();
       byteCount = 0;
     }

@@ -1,5 +1,6 @@
 package io.raftgraph.bulk.column;
 
+import java.time.ZoneOffset;
 import io.raftgraph.bulk.input.InvalidRowException;
 import java.text.ParsePosition;
 import java.time.DateTimeException;
@@ -80,7 +81,11 @@ public final class DateParser {
               + 12 * getField(fields, ChronoField.AMPM_OF_DAY);
     }
     ZoneId zone = fields.query(TemporalQueries.offset());
-    if (zone == null) {
+    // In 2024-01-31-10:30, the last part may be a time or an offset. In UTC both give one instant.
+    if (zone instanceof ZoneOffset offset && offset.getTotalSeconds() < 0 && !fields.isSupported(ChronoField.HOUR_OF_DAY) && !defaultZone.normalized().equals(ZoneOffset.UTC)) {
+      throw new DateTimeException("an offset without a time is ambiguous");
+    }
+if (zone == null) {
       zone = Objects.requireNonNullElse(fields.query(TemporalQueries.zoneId()), defaultZone);
     }
     return LocalDate.of(

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Summarizes a column's decimal or hexadecimal keys that have more digits than a spreadsheet keeps,
  * in consecutive rows. A number that ends with 0 and lacks the check digit of a card number counts
- * as rounded, unless the column has at least one <em>arbitrary</em> key for every ten such numbers.
+ * as rounded, unless the column has enough <em>arbitrary</em> keys: one for every such number, or just one if there are fewer than five.
  * An arbitrary key is neither such a number nor a card number. Among random numbers, nine are
  * arbitrary for each that looks rounded.
  */
@@ -16,13 +16,15 @@ public final class LongKeys {
   /** A spreadsheet replaces the later digits of an integer with zeros. */
   private static final int SPREADSHEET_DIGIT_COUNT = 15;
 
-  private static final int MAX_ROUNDED_KEYS_PER_ARBITRARY_KEY = 10;
+  
 
-  /** Bounds the memory. A column with this many arbitrary keys is accepted. */
+  /** Fewer such numbers outnumber the arbitrary keys in more than 1 of 1,000 intact columns. */
+private static final int MIN_SIGNIFICANT_KEY_COUNT = 5;
+
+/** Bounds the memory. A column with this many arbitrary keys is accepted. */
   private static final int MAX_ARBITRARY_KEY_COUNT = 100;
 
-  private static final int MAX_ROUNDED_KEY_COUNT =
-      MAX_ROUNDED_KEYS_PER_ARBITRARY_KEY * MAX_ARBITRARY_KEY_COUNT;
+  private static final int MAX_ROUNDED_KEY_COUNT = MAX_ARBITRARY_KEY_COUNT;
 
   private static final CharMatcher HEXADECIMAL_LETTERS = CharMatcher.anyOf("abcdefABCDEF");
   private static final CharMatcher HEXADECIMAL_DIGITS =
@@ -76,7 +78,7 @@ public final class LongKeys {
   /** Returns the first rounded key. A column's only key is no evidence of rounding. */
   @Nullable Key findRoundedKey() {
     return hasSeveralKeys
-            && roundedKeys.size() > MAX_ROUNDED_KEYS_PER_ARBITRARY_KEY * arbitraryKeys.size()
+            && roundedKeys.size() > arbitraryKeys.size() && (arbitraryKeys.isEmpty() || roundedKeys.size() >= MIN_SIGNIFICANT_KEY_COUNT)
         ? roundedKey
         : null;
   }

@@ -30,12 +30,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts the rows of a table whose columns all have types. */
 public final class TableSource implements ImportSource {
-  /** The rows of a table. The id of a row is {@code firstId} plus its index. */
+  /**
+   * The rows of a table. The id of a row is {@code firstId} plus its index.
+   *
+   * @param hasher null if edges without a key column have the empty key
+   */
   public record Rows(
       long firstId,
       long count,
       long lastWellFormedIndex,
-      ToLongFunction<Row> hasher,
+      @Nullable ToLongFunction<Row> hasher,
       IdentityCheck identities) {}
 
   private final TableLayout layout;
@@ -119,7 +123,7 @@ public final class TableSource implements ImportSource {
             .writeDelimitedTag(PutEdge.KEY_FIELD_NUMBER)
             .writeString(
                 edge.key() == null
-                    ? indexes.keys().getKey(rows.hasher.applyAsLong(row), rows.firstId + rowIndex)
+                    ? deriveKey(row, rowIndex)
                     : edge.key().readRequiredText(row));
         output.writeVarintField(
             PutEdge.TIMESTAMP_MS_FIELD_NUMBER,
@@ -134,7 +138,11 @@ public final class TableSource implements ImportSource {
     output.endDelimited(start);
   }
 
-  public boolean lacksTimestamps() {
+  private String deriveKey(Row row, long rowIndex) {
+    return rows.hasher == null ? "" : indexes.keys().getKey(rows.hasher.applyAsLong(row), rows.firstId + rowIndex);
+  }
+
+public boolean lacksTimestamps() {
     return timestamp == null && !hasOnlyVertices();
   }
 
@@ -230,7 +238,7 @@ public final class TableSource implements ImportSource {
     try {
       return parser.parseValue(text, requireNonNull(column.type()));
     } catch (InvalidRowException e) {
-      String option = parser.isAmbiguousNumber(text) ? "--decimal-separator" : "--type or --null";
+      String option = parser.isAmbiguousNumber(text) ? "--decimal-separator" : "--null, or --type unless the schema declares the property";
       throw column.createRejection(row, e.getReason() + "; correct it or use " + option);
     }
   }

@@ -1,5 +1,6 @@
 package io.raftgraph.bulk.conversion;
 
+import io.raftgraph.bulk.table.CsvDialect;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -36,6 +37,14 @@ public final class ValueParser {
   private static final Pattern POINT_NUMBER = createNumberPattern("\\.", ",");
   private static final Pattern COMMA_NUMBER = createNumberPattern(",", ".");
   private static final int MAX_GROUPED_LENGTH = 40;
+  private static final long MIN_TEN_DIGITS = 1_000_000_000;
+
+  /** {@code yyyyMMdd}, with an optional {@code HHmmss}. */
+  private static final Pattern COMPACT_DATE = Pattern.compile("(19|20)\\d\\d(0[1-9]|1[0-2])[0-3]\\d(\\d{6})?");
+
+  /** A spreadsheet shows an integer with this many digits in scientific notation. */
+  private static final int MIN_ROUNDED_DIGITS = 12;
+
 
   /** U+2212, with which locales such as Swedish format negative numbers. */
   private static final char UNICODE_MINUS_SIGN = '−';
@@ -57,7 +66,7 @@ public final class ValueParser {
             && table instanceof CsvTable csv
             && csv.dialect().delimiter() != ',';
     recognizesNullWord = isCsv && options.nullMarkers().isEmpty();
-    nullMarkers = recognizesNullWord ? List.of("\\N") : options.nullMarkers();
+    nullMarkers = recognizesNullWord && options.quoting() != CsvDialect.Quoting.ESCAPED ? List.of("\\N") : options.nullMarkers();
     epochUnit = options.epochUnit();
     allowsSmallTimestamps = options.allowsSmallTimestamps();
     dateParser = new DateParser(options.dateOrder());
@@ -142,7 +151,11 @@ public final class ValueParser {
       return dateParser.parseDate(text, zone);
     }
     long timestampMs = TimestampParser.parseNumber(number, epochUnit);
-    if (!allowsSmallTimestamps && Timestamps.isProbablyInSeconds(timestampMs)) {
+    if (!allowsSmallTimestamps && isCompactDate(number)) {
+      throw new InvalidRowException("looks like a date without separators; write it as 2024-01-31T23:59:00, or add --allow-small-timestamps if it counts from 1970");
+    }
+    // A number of ten digits that ends up in the first 116 days of 1970 has too small a unit.
+    if (!allowsSmallTimestamps && (Timestamps.isProbablyInSeconds(timestampMs) || (timestampMs >= 0 && timestampMs < MIN_TEN_DIGITS && Double.parseDouble(number) >= MIN_TEN_DIGITS))) {
       throw new InvalidRowException(
           "is %s, and so probably in a larger unit; check --timestamp-unit, or add --allow-small-timestamps"
               .formatted(Instant.ofEpochMilli(timestampMs)));
@@ -150,7 +163,11 @@ public final class ValueParser {
     return timestampMs;
   }
 
-  private Object parseElement(String text, ColumnType type) {
+  private static boolean isCompactDate(String number) {
+    return (number.length() == 8 || number.length() == 14) && COMPACT_DATE.matcher(number).matches();
+  }
+
+private Object parseElement(String text, ColumnType type) {
     return switch (type.element()) {
       case STRING -> text;
       case INTEGER -> parseInteger(normalizeNumber(text.strip()));
@@ -163,8 +180,14 @@ public final class ValueParser {
 
   private static long parseInteger(String number) {
     Long value = Longs.tryParse(number);
+    if (value != null) { return value; }
     try {
-      return value != null ? value : new BigDecimal(number).longValueExact();
+      BigDecimal decimal = new BigDecimal(number);
+      long integer = decimal.longValueExact();
+      if (decimal.scale() < 0 && decimal.precision() - decimal.scale() >= MIN_ROUNDED_DIGITS) {
+        throw new InvalidRowException("is in scientific notation, and has probably lost digits");
+      }
+      return integer;
     } catch (NumberFormatException | ArithmeticException _) {
       throw new InvalidRowException("is not a 64-bit integer");
     }

@@ -1,5 +1,7 @@
 package io.raftgraph.bulk.inference;
 
+import java.util.stream.Stream;
+import java.util.Set;
 import io.raftgraph.bulk.column.ColumnType;
 import io.raftgraph.bulk.inference.KnownTypes.ElementLabel;
 import io.raftgraph.bulk.input.FieldType;
@@ -24,7 +26,16 @@ public record DeclaredTypes(Schema schema) {
     return !schema.getStrict() || getTypeNames(label).containsKey(property);
   }
 
-  /** A declared list becomes an array type. */
+  Set<String> getPropertyNames(ElementLabel label) { return getTypeNames(label).keySet(); }
+
+  /** Returns whether any label declares {@code property}, in any case, as other than a string. */
+  public boolean hasNonStringType(String property) {
+    return Stream.concat(schema.getVerticesMap().values().stream().map(VertexSchema::getPropertiesMap), schema.getEdgesMap().values().stream().map(EdgeSchema::getPropertiesMap))
+        .flatMap(types -> types.entrySet().stream())
+        .anyMatch(entry -> entry.getKey().equalsIgnoreCase(property) && !entry.getValue().equals("string"));
+  }
+
+/** A declared list becomes an array type. */
   Optional<ColumnType> findType(ElementLabel label, String property) {
     return Optional.ofNullable(getTypeNames(label).get(property))
         .flatMap(PropertyType::findBySchemaName)

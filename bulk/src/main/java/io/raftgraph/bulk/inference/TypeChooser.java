@@ -50,9 +50,13 @@ public record TypeChooser(
 
     List<Column> typedColumns = new ArrayList<>();
     for (Column column : layout.properties()) {
-      ColumnType type = chooseType(column, warnings);
-      if (type != null) {
-        typedColumns.add(new Column(column.index(), column.name(), type, column.isSet()));
+      List<ElementLabel> labels =
+        columnsByLabel.entrySet().stream()
+            .filter(entry -> entry.getValue().get(column.index()))
+            .map(entry -> toElementLabel(entry.getKey()))
+            .toList();
+      String name = new PropertyNames(layout, origins).chooseName(column, labels, overriddenColumns.contains(column));
+      ColumnType type = chooseType(column, name, labels, warnings); if (type != null) { typedColumns.add(new Column(column.index(), name, type, column.isSet()));
       }
     }
     return typedColumns;
@@ -67,27 +71,19 @@ public record TypeChooser(
   }
 
   private void loadTypes(ElementLabel label, BitSet columns) {
-    origins.known.loadStoredTypes(
-        label,
-        layout.properties().stream()
+    List<Column> undeclared = layout.properties().stream()
             .filter(column -> columns.get(column.index()) && statistics.mayHaveValues(column))
             .filter(column -> !overriddenColumns.contains(column))
-            .map(Column::name)
-            .filter(name -> origins.declared.permitsProperty(label, name))
-            .filter(name -> origins.declared.findType(label, name).isEmpty())
-            .toList());
+            .filter(column -> origins.declared.permitsProperty(label, column.name()))
+ .filter(column -> origins.declared.getPropertyNames(label).stream().noneMatch(column.name()::equalsIgnoreCase)).toList();
+ origins.known.loadStoredTypes(label, undeclared.stream().map(Column::name).toList());
+ origins.known.loadStoredTypes(label, undeclared.stream().filter(column -> origins.known.getTypes(label, column.name()).isEmpty()).flatMap(new PropertyNames(layout, origins)::streamOtherSpellings).toList());
   }
 
-  private @Nullable ColumnType chooseType(Column column, Consumer<String> warnings) {
-    List<ElementLabel> labels =
-        columnsByLabel.entrySet().stream()
-            .filter(entry -> entry.getValue().get(column.index()))
-            .map(entry -> toElementLabel(entry.getKey()))
-            .toList();
-    ColumnType declared = findDeclaredType(column, labels);
+  private @Nullable ColumnType chooseType(Column column, String name, List<ElementLabel> labels, Consumer<String> warnings) { ColumnType declared = findDeclaredType(column, name, labels);
     List<Set<FieldType>> typesByLabel =
         statistics.mayHaveValues(column)
-            ? labels.stream().map(label -> origins.known.getTypes(label, column.name())).toList()
+            ? labels.stream().map(label -> origins.known.getTypes(label, name)).toList()
             : List.of();
     ColumnType type =
         statistics.chooseType(
@@ -102,7 +98,7 @@ public record TypeChooser(
       checkConflict(
           column,
           type,
-          origins.exported.getTypes(label, column.name()),
+          origins.exported.getTypes(label, name),
           "an export of this command");
     }
     for (Set<FieldType> types : typesByLabel) {
@@ -112,10 +108,10 @@ public record TypeChooser(
     return type;
   }
 
-  private @Nullable ColumnType findDeclaredType(Column column, List<ElementLabel> labels) {
+  private @Nullable ColumnType findDeclaredType(Column column, String name, List<ElementLabel> labels) {
     for (ElementLabel label : labels) {
       if (statistics.mayHaveValues(column)
-          && !origins.declared.permitsProperty(label, column.name())) {
+          && !origins.declared.permitsProperty(label, name)) {
         throw createError(
             "the strict schema does not declare the property %s of %s; declare it, or add --ignore %s",
             quoteText(column.name()), quoteText(label.name()), column.name());
@@ -123,7 +119,7 @@ public record TypeChooser(
     }
     List<ColumnType> types =
         labels.stream()
-            .flatMap(label -> origins.declared.findType(label, column.name()).stream())
+            .flatMap(label -> origins.declared.findType(label, name).stream())
             .distinct()
             .toList();
     if (types.size() > 1) {

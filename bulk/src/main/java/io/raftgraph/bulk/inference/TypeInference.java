@@ -1,5 +1,6 @@
 package io.raftgraph.bulk.inference;
 
+import io.raftgraph.bulk.column.SpreadsheetText;
 import static io.raftgraph.bulk.input.InvalidRowException.quoteText;
 import static java.util.Objects.requireNonNull;
 
@@ -55,8 +56,11 @@ final class TypeInference {
     EMPTY_STRING,
     /** {@code 192.168.100.200}, which digit grouping also makes a number. */
     IP_ADDRESS,
-    TEXT
-  }
+    /** {@code ["a", "b"]} or <code>{a,b}</code> in a CSV field. */
+    BRACKETED,
+    /** {@code '+4930123456} in a CSV field. */
+    SPREADSHEET_TEXT,
+    TEXT }
 
   private record Example(long line, String text) {}
 
@@ -115,7 +119,9 @@ final class TypeInference {
       if (!isUntyped && classifyText(number).isNumeric()) {
         addNumber(number, classifyText(number), row);
       }
-      hasOnlyQuantities = hasOnlyQuantities && QUANTITY.matcher(text).matches();
+      hasOnlyQuantities = hasOnlyQuantities && QUANTITY.matcher(text).matches() && !InetAddresses.isInetAddress(text);
+      if (isUntyped && isBracketed(text)) { addExample(ValueForm.BRACKETED, row); }
+      else if (isUntyped && SpreadsheetText.isWrapped(text)) { addExample(ValueForm.SPREADSHEET_TEXT, row); }
       addExample(ValueForm.TEXT, row);
       if (isUntyped && parser.isAmbiguousNumber(number)) {
         ambiguousCount++;
@@ -124,7 +130,11 @@ final class TypeInference {
     }
   }
 
-  boolean hasValues() {
+  private static boolean isBracketed(String text) {
+    return (text.startsWith("[") && text.endsWith("]")) || (text.startsWith("{") && text.endsWith("}"));
+  }
+
+boolean hasValues() {
     return valueCount > 0 || hasForm(ValueForm.EMPTY_STRING);
   }
 
@@ -139,12 +149,16 @@ final class TypeInference {
       @Nullable ColumnType givenType, Set<FieldType> knownTypes, Consumer<String> warnings) {
     if (givenType != null && !givenType.equals(ColumnType.STRING)) {
       if (givenType.element().isNumeric()) {
-        checkDecimalPoint();
-      }
-      return givenType;
+        checkDecimalPoint(); } else if (givenType.isArray() && givenType.element() == FieldType.STRING) {
+        refuseForm(ValueForm.BRACKETED, "has the value %s, which may be an array in another syntax or one element",
+          "--type %1$s:list if it is a JSON array, or --type %1$s:string[] to split it only at semicolons".formatted(column.name()));
+      } return givenType;
     }
     FieldType type = givenType != null ? FieldType.STRING : inferType(knownTypes, warnings);
-    if (type == FieldType.STRING && hasForm(ValueForm.NULL_WORD)) {
+    if (type == FieldType.STRING && hasForm(ValueForm.SPREADSHEET_TEXT)) {
+      throw new BulkException("%s, or add --type %s:string to import the text as it is".formatted(describeExample(ValueForm.SPREADSHEET_TEXT, "has the value %s, which " + SpreadsheetText.PROBLEM), column.name()));
+    }
+if (type == FieldType.STRING && hasForm(ValueForm.NULL_WORD)) {
       warnings.accept(
           describeExample(
               ValueForm.NULL_WORD,

@@ -1,5 +1,6 @@
 package io.raftgraph.bulk.layout;
 
+import java.util.LinkedHashMap;
 import static io.raftgraph.bulk.input.InvalidRowException.quoteText;
 
 import com.google.common.base.CharMatcher;
@@ -41,7 +42,10 @@ public final class GraphCsvLayout {
   private static final Pattern HEADER_WITH_OPTIONS =
       Pattern.compile("(?<column>[^{]*:[^{]*?)\\s*\\{(?<options>.*)}");
 
-  /** Keeps all labels of a vertex whose label {@code --primary-label} may select. */
+  /** A point is stored as its text, so {@code crs} changes nothing. */
+private static final List<String> HEADER_OPTIONS = List.of("label", "id-type", "timezone", "crs");
+
+/** Keeps all labels of a vertex whose label {@code --primary-label} may select. */
   private static final String LABELS_PROPERTY = "labels";
 
   private enum Role {
@@ -108,6 +112,7 @@ public final class GraphCsvLayout {
   }
 
   private void addColumn(int index, String header) {
+checkHeaderOptions(header);
     Matcher system = SYSTEM_HEADER.matcher(header);
     if (!system.matches()) {
       properties.add(parsePropertyHeader(index, header));
@@ -134,7 +139,22 @@ public final class GraphCsvLayout {
     }
     String name = system.group("name");
     if (role == Role.ID && name != null && !name.isEmpty()) {
-      properties.add(new Column(index, name, ColumnType.STRING));
+      properties.add(new Column(index, name, readIdType(header))); } }
+
+  private ColumnType readIdType(String header) {
+    String name = Objects.requireNonNullElse(findHeaderOption(header, "id-type"), "string");
+    ColumnType type = ColumnType.parseName(name);
+    if (type == null || type.isArray()) {
+      throw file.createError("column %s has the unsupported id-type %s".formatted(quoteText(header), quoteText(name)));
+    }
+    return type;
+  }
+
+  private void checkHeaderOptions(String header) {
+    for (String name : parseHeaderOptions(header).keySet()) {
+      if (!HEADER_OPTIONS.contains(name)) {
+        throw file.createError("column %s has the option %s, which is not among %s".formatted(quoteText(header), quoteText(name), HEADER_OPTIONS));
+      }
     }
   }
 
@@ -163,18 +183,17 @@ public final class GraphCsvLayout {
     return new Column(index, header.substring(0, separator).replace("\\:", ":"), type, isSet);
   }
 
-  private static @Nullable String findHeaderOption(String header, String name) {
+  private static @Nullable String findHeaderOption(String header, String name) { return parseHeaderOptions(header).get(name); }
+
+/** The names are in lower case. */
+private static Map<String, String> parseHeaderOptions(String header) {
+Map<String, String> valuesByName = new LinkedHashMap<>();
     Matcher withOptions = HEADER_WITH_OPTIONS.matcher(header);
     if (withOptions.matches()) {
       for (String option : Splitter.on(',').split(withOptions.group("options"))) {
         List<String> parts =
             Splitter.on(':').limit(2).trimResults(CharMatcher.anyOf(" '\"")).splitToList(option);
-        if (parts.size() == 2 && parts.getFirst().equalsIgnoreCase(name)) {
-          return parts.getLast();
-        }
-      }
-    }
-    return null;
+        if (parts.size() == 2) { valuesByName.put(parts.getFirst().toLowerCase(Locale.ROOT), parts.getLast()); } } } return valuesByName;
   }
 
   private String toKey(SystemColumn column, String id) {
@@ -260,17 +279,28 @@ public final class GraphCsvLayout {
   private Function<Row, VertexId> mapEndpoint(SystemColumn endpoint) {
     return row -> {
       String key = toKey(endpoint, endpoint.column.readRequiredText(row));
-      String label = labelIndex.findLabel(endpoint.idSpace, key);
-      label = label == null ? options.vertexLabel() : label;
-      if (label == null) {
-        throw endpoint.column.createRejection(
-            row,
-            labelIndex.hasStoredVertices()
-                ? "is not the key of exactly one stored vertex; add its vertex file, or --vertex-label"
-                : "is in no vertex file; add that file, or --vertex-label");
+      String label = labelIndex.hasStoredVertices() ? findStoredLabel(endpoint, row, key) : labelIndex.findLabel(endpoint.idSpace, key);
+      if (label != null) {
+        return Elements.createVertexId(label, key);
+      } else if (options.vertexLabel() == null) {
+        throw endpoint.column.createRejection(row, "is in no vertex file; add that file, or --vertex-label");
+      } else if (!endpoint.idSpace.isEmpty() && labelIndex.isInNamedSpace(key, options.vertexLabel())) {
+        throw endpoint.column.createRejection(row, "is in no vertex file of its id space, and --vertex-label would make it a vertex of another one; add its vertex file");
       }
-      return Elements.createVertexId(label, key);
+      return Elements.createVertexId(options.vertexLabel(), key);
     };
+  }
+
+  private String findStoredLabel(SystemColumn endpoint, Row row, String key) {
+    // A prefixed key names its id space.
+    String idSpace = options.prefixesIdSpaces() ? "" : endpoint.idSpace;
+    String label = labelIndex.findStoredLabel(idSpace, key);
+    if (label == null) {
+      throw endpoint.column.createRejection(row, idSpace.isEmpty()
+          ? "is not the key of exactly one stored vertex; add its vertex file, or --vertex-label"
+          : "is not the key of a stored vertex with the label %s; add the vertex files of that id space".formatted(quoteText(idSpace)));
+    }
+    return label;
   }
 
   private SystemColumn requireColumn(Role role, String headers) {

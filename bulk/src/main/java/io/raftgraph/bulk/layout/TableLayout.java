@@ -1,5 +1,8 @@
 package io.raftgraph.bulk.layout;
 
+import io.raftgraph.bulk.input.InvalidRowException;
+import java.util.stream.Stream;
+import java.util.Optional;
 import io.raftgraph.bulk.column.Column;
 import io.raftgraph.bulk.input.Row;
 import io.raftgraph.bulk.table.Table;
@@ -49,7 +52,20 @@ public record TableLayout(
       @Nullable Column key)
       implements ElementMapping {}
 
-  public TableLayout withProperties(List<Column> newProperties) {
+  /** Returns the vertex whose key is the text of {@code column}, unless {@code row} is invalid. */
+  public Optional<VertexId> findVertex(Row row, Column column) {
+    try {
+      Stream<VertexId> vertices = switch (element) {
+        case VertexMapping vertex -> Stream.of(vertex.id.apply(row));
+        case EdgeMapping edge -> column.equals(edge.key) ? Stream.empty() : Stream.of(edge.source.apply(row), edge.target.apply(row));
+      };
+      return vertices.filter(vertex -> vertex.getKey().equals(column.readText(row))).findFirst();
+    } catch (InvalidRowException _) {
+      return Optional.empty();
+    }
+  }
+
+public TableLayout withProperties(List<Column> newProperties) {
     return new TableLayout(table, element, identityColumns, labelColumn, newProperties);
   }
 }

@@ -1,5 +1,6 @@
 package io.raftgraph.bulk.stored;
 
+import java.util.stream.IntStream;
 import com.google.common.base.Utf8;
 import io.raftgraph.client.RaftGraphClient;
 import io.raftgraph.client.stream.ChangeConsumer;
@@ -82,7 +83,13 @@ public final class StoredGraph {
     return runConcurrently(edges, this::getEdge).map(GetResponse::getFound);
   }
 
-  private CompletableFuture<GetResponse> getEdge(PutEdge edge) {
+  /** Returns the {@code items} whose vertex exists, or with a false {@code isStored} does not. */
+  <T> List<T> selectVertices(List<T> items, Function<T, VertexId> toVertex, boolean isStored) {
+    List<GetResponse> responses = runConcurrently(items.stream().map(toVertex), vertex -> client.getAsync(GetRequest.newBuilder().setVertex(vertex).build())).toList();
+    return IntStream.range(0, items.size()).filter(index -> responses.get(index).getFound() == isStored).mapToObj(items::get).toList();
+  }
+
+private CompletableFuture<GetResponse> getEdge(PutEdge edge) {
     return client.getAsync(
         GetRequest.newBuilder()
             .setEdge(

@@ -25,18 +25,21 @@ public final class BackslashCheck implements RowFormat {
   private static final Pattern BACKSLASH_ESCAPE = Pattern.compile("\\\\[\\\\\"0bnrtZN\r\n]");
 
   private final CsvTable table;
+private final DumpEscapeCheck dumpEscapes;
   private long firstPairLine;
   private boolean hasDoubledQuotingEvidence;
 
   private BackslashCheck(CsvTable table) {
     this.table = table;
+dumpEscapes = new DumpEscapeCheck(table);
   }
 
   /** {@code table} must be valid in its dialect, whose quoting was detected. */
   public static void requireUnambiguousQuoting(CsvTable table) {
     BackslashCheck check = new BackslashCheck(table);
     ParallelPass.mapFile(check, (rows, _) -> rows, rows -> rows.forEach(check::addEscape));
-    boolean isReadAsDoubled = table.dialect().quoting() == null;
+    check.dumpEscapes.requireNoEscapes();
+boolean isReadAsDoubled = table.dialect().quoting() == null;
     if (check.firstPairLine > 0 && isReadAsDoubled != check.hasDoubledQuotingEvidence) {
       throw table
           .file()
@@ -59,7 +62,8 @@ public final class BackslashCheck implements RowFormat {
   /** Returns one row for the first occurrence of each distinct escape in a quoted field. */
   @Override
   public List<Row> parseRows(TextChunk chunk) {
-    String text = chunk.text();
+    dumpEscapes.examineChunk(chunk);
+String text = chunk.text();
     List<Row> escapes = new ArrayList<>();
     Matcher matcher = ESCAPE.matcher(text);
     table

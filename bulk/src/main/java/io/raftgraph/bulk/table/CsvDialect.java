@@ -37,8 +37,9 @@ public record CsvDialect(char delimiter, @Nullable Quoting quoting) {
   public enum Quoting {
     DOUBLED,
     BACKSLASH,
-    NONE
-  }
+    NONE,
+/** No field is quoted, and a backslash escapes the next character. */
+ESCAPED }
 
   /** Valid UTF-8 never decodes to a field that starts with a low surrogate. */
   private static final char UNUSED_QUOTE = Character.MIN_LOW_SURROGATE;
@@ -54,7 +55,7 @@ public record CsvDialect(char delimiter, @Nullable Quoting quoting) {
   public Iterator<CsvRecord> parseRecords(String text) {
     return CsvReader.builder()
         .fieldSeparator(delimiter)
-        .quoteCharacter(quoting == Quoting.NONE ? UNUSED_QUOTE : '"')
+        .quoteCharacter(quoting == Quoting.NONE || quoting == Quoting.ESCAPED ? UNUSED_QUOTE : '"')
         .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
         .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
         .allowUnclosedQuote(false)
@@ -65,9 +66,22 @@ public record CsvDialect(char delimiter, @Nullable Quoting quoting) {
         .iterator();
   }
 
-  /** Returns the offset after the last line end of {@code text} that is outside quotes, or 0. */
+  /** Returns how many of {@code lines} the first record spans, or 1 if it does not end in them. */
+  public int countRecordLines(List<String> lines) {
+    StringBuilder text = new StringBuilder();
+    for (int index = 0; index < lines.size(); index++) {
+      text.append(lines.get(index)).append('\n');
+      if (findLastRecordEnd(text.toString()) == text.length()) {
+        return index + 1;
+      }
+    }
+    return 1;
+  }
+
+/** Returns the offset after the last line end of {@code text} that is outside quotes, or 0. */
   int findLastRecordEnd(String text) {
-    int recordEnd = 0;
+    if (quoting == Quoting.ESCAPED) { return EscapedFields.findLastRecordEnd(text); }
+int recordEnd = 0;
     int offset = 0;
     for (int quote = findOpeningQuote(text, 0);
         quote >= 0;
@@ -173,9 +187,9 @@ public record CsvDialect(char delimiter, @Nullable Quoting quoting) {
     return text.length();
   }
 
-  private static int countPrecedingBackslashes(String text, int offset) {
+  static int countPrecedingBackslashes(String text, int offset) {
     int count = 0;
-    while (text.charAt(offset - 1 - count) == '\\') {
+    while (count < offset && text.charAt(offset - 1 - count) == '\\') {
       count++;
     }
     return count;

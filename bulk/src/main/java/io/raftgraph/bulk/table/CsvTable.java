@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param skippedLineCount the number of lines above the header, or above the first row if there is
  *     none
+ * @param headerLineCount 0 if there is no header
  * @param headers the column names, without the empty ones that trailing delimiters produce
  * @param maxFieldCount the number of fields of the header, with those
  */
@@ -27,11 +28,12 @@ public record CsvTable(
     InputFile file,
     CsvDialect dialect,
     int skippedLineCount,
-    boolean hasHeader,
+    int headerLineCount,
     List<String> headers,
     int maxFieldCount)
     implements Table {
-  private static final Pattern LINE_NUMBER = Pattern.compile("(?<=line )\\d+");
+  private static final Pattern SQL_CLIENT_LINE = Pattern.compile("-{3,}|\\(\\d+ rows?( affected)?\\)");
+private static final Pattern LINE_NUMBER = Pattern.compile("(?<=line )\\d+");
 
   /** The file is invalid with doubled quotes, and has a backslash before a quote. */
   public static final class BackslashQuoteException extends RuntimeException {
@@ -46,10 +48,12 @@ public record CsvTable(
     }
   }
 
-  @Override
+  public boolean hasHeader() { return headerLineCount > 0; }
+
+@Override
   public ChunkReader openChunks(BufferedInputStream content) throws IOException {
     // A title need not be valid CSV, so it is skipped by lines.
-    int lineCount = skippedLineCount + (hasHeader ? 1 : 0);
+    int lineCount = skippedLineCount + headerLineCount;
     for (int line = 0; line < lineCount; line++) {
       InputFile.skipLine(content);
     }
@@ -60,7 +64,11 @@ public record CsvTable(
   public List<Row> parseRows(TextChunk chunk) {
     long lineOffset = chunk.firstLine() - 1;
     List<Row> rows = new ArrayList<>();
-    if (dialect.quoting() == CsvDialect.Quoting.NONE || chunk.text().indexOf('"') < 0) {
+    if (dialect.quoting() == CsvDialect.Quoting.ESCAPED) {
+      EscapedFields.splitRecords(chunk.text(), dialect.delimiter(), (lineIndex, fields) -> addRow(chunk.firstLine() + lineIndex, fields, rows));
+      return rows;
+    }
+if (dialect.quoting() == CsvDialect.Quoting.NONE || chunk.text().indexOf('"') < 0) {
       UnquotedFields.splitLines(
           chunk.text(),
           dialect.delimiter(),
@@ -113,11 +121,15 @@ public record CsvTable(
         || usedFieldCount > headers.size()) {
       return "the header has " + headers.size() + " fields, but the row has " + fields.size();
     }
-    if (fields.getFirst().startsWith(InputFile.BYTE_ORDER_MARK)) {
+    String first = fields.getFirst();
+    if ((first.startsWith("-") || first.startsWith("(")) && SQL_CLIENT_LINE.matcher(String.join("", fields)).matches()) {
+      return "the row is the ruler or the row count that an SQL client prints";
+    }
+    if (first.startsWith(InputFile.BYTE_ORDER_MARK)) {
       return "the row starts with a byte order mark, as the header of a concatenated file does";
     }
     boolean repeatsHeader =
-        fields.getFirst().equals(headers.getFirst())
+        first.equals(headers.getFirst())
             && fields.subList(0, headers.size()).equals(headers);
     return repeatsHeader ? "the row repeats the header" : null;
   }

@@ -1,5 +1,7 @@
 package io.raftgraph.bulk.write;
 
+import io.raftgraph.bulk.BulkException;
+import io.raftgraph.bulk.HistoryCheck;
 import com.google.common.collect.Lists;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.raftgraph.bulk.conversion.ConversionPipeline;
@@ -38,7 +40,8 @@ final class BatchWriter {
   private static final long MAX_IN_FLIGHT_BYTES = 48 << 20;
 
   private final RaftGraphClient client;
-  private final ImportTotals totals;
+  private final HistoryCheck history;
+private final ImportTotals totals;
   private final RejectsFile rejects;
   private final byte[] requestHeader;
   private final SendWindow window;
@@ -51,8 +54,7 @@ final class BatchWriter {
   private long inFlightBytes;
 
   private record SentBatch(
-      RowBatch rows,
-      CompletableFuture<ImportTotals> outcomes,
+      RowBatch rows, HistoryCheck history, CompletableFuture<ImportTotals> outcomes,
       long sendTimeNs,
       AtomicLong latencyNs)
       implements ResponseHandler {
@@ -61,12 +63,13 @@ final class BatchWriter {
       latencyNs.set(System.nanoTime() - sendTimeNs);
       try {
         ImportTotals counts = new ImportTotals();
-        for (MutationResult result :
-            WriteResponse.parser().parseFrom(bytes, offset, length).getResultsList()) {
+        WriteResponse response = WriteResponse.parser().parseFrom(bytes, offset, length);
+history.checkResponse(response);
+for (MutationResult result : response.getResultsList()) {
           counts.addOutcome(result.getOutcome());
         }
         outcomes.complete(counts);
-      } catch (InvalidProtocolBufferException | IllegalArgumentException e) {
+      } catch (InvalidProtocolBufferException | IllegalArgumentException | BulkException e) {
         outcomes.completeExceptionally(e);
       }
     }
@@ -78,13 +81,14 @@ final class BatchWriter {
   }
 
   BatchWriter(
-      RaftGraphClient client, WriteRequest writerFields, ImportTotals totals, RejectsFile rejects) {
+      RaftGraphClient client, WriteRequest writerFields, HistoryCheck history, ImportTotals totals, RejectsFile rejects) {
     requestHeader =
         ConversionPipeline.REQUEST_OPTIONS.toBuilder()
             .mergeFrom(writerFields)
             .build()
             .toByteArray();
     this.client = client;
+this.history = history;
     this.totals = totals;
     this.rejects = rejects;
     unsentBatches = new RowBatch[client.getTopology().getShardCount()];
@@ -173,7 +177,7 @@ final class BatchWriter {
 
   private SentBatch sendRequest(RowBatch rows) {
     SentBatch sent =
-        new SentBatch(rows, new CompletableFuture<>(), System.nanoTime(), new AtomicLong());
+        new SentBatch(rows, history, new CompletableFuture<>(), System.nanoTime(), new AtomicLong());
     sentBatches.add(sent);
     inFlightBytes += rows.getRequest().size();
     client.sendEncoded(CallType.WRITE, rows.getVertexHash(), rows.getRequest(), sent);
@@ -187,8 +191,7 @@ final class BatchWriter {
       totals.addCounts(sent.outcomes.join());
       window.recordResponse(sent.rows.getRequest().size(), sent.latencyNs.get());
     } catch (CompletionException e) {
-      if (!(e.getCause() instanceof RaftGraphException error)) {
-        throw e;
+      if (!(e.getCause() instanceof RaftGraphException error)) { throw e.getCause() instanceof BulkException cause ? cause : e;
       }
       if (error.getCode() != ErrorCode.LIMIT_EXCEEDED
           && error.getCode() != ErrorCode.INVALID_ARGUMENT) {

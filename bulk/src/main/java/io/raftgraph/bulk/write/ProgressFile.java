@@ -1,5 +1,6 @@
 package io.raftgraph.bulk.write;
 
+import io.raftgraph.bulk.HistoryCheck;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -42,8 +43,7 @@ public final class ProgressFile {
       String fingerprint,
       ImportTotals totals,
       long rejectsBytes,
-      long writerEpoch,
-      @Nullable String batch,
+      long writerEpoch, long recoveryPlanId, @Nullable String batch,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String equalValues) {
     public String resolveBatch() {
       return Objects.requireNonNullElse(batch, DerivedKeys.LEGACY_BATCH);
@@ -59,6 +59,10 @@ public final class ProgressFile {
   private final PrintWriter errorOutput;
   private final boolean mayMixExportsAndTables;
   private final long writerEpoch;
+
+/** Not part of {@link #fingerprint} either, for the same reason. */
+private final HistoryCheck history;
+
   private boolean hasWarned;
 
   /** Progress is valid only for equal {@code inputs}, {@code options} and history ids. */
@@ -72,6 +76,7 @@ public final class ProgressFile {
     this.path = PrivateFiles.resolveLinks(path);
     this.errorOutput = errorOutput;
     batch = options.batch();
+history = new HistoryCheck(routing.getClusterMap(), "run the import without --resume");
     StringBuilder identity =
         new StringBuilder()
             .append(routing.getClusterMap().getHistoryId())
@@ -99,7 +104,9 @@ public final class ProgressFile {
         .build();
   }
 
-  /** Returns 0 unless the file holds the progress of this import. */
+  HistoryCheck getHistoryCheck() { return history; }
+
+/** Returns 0 unless the file holds the progress of this import. */
   private long readSavedEpoch() {
     try {
       JsonNode saved = JsonLinesTable.MAPPER.readTree(Files.readAllBytes(path));
@@ -141,7 +148,8 @@ public final class ProgressFile {
           path
               + " belongs to other files, other options, another cluster or another release; run the import without --resume");
     }
-    batch = saved.resolveBatch();
+    if (saved.recoveryPlanId != HistoryCheck.getPlanId(history.map())) { throw history.createError(); }
+batch = saved.resolveBatch();
     errorOutput.println("Resuming after " + saved.totals.getRowCount() + " rows.");
     return Optional.of(saved);
   }
@@ -158,7 +166,7 @@ public final class ProgressFile {
                   fingerprint,
                   totals,
                   rejectsBytes,
-                  writerEpoch,
+                  writerEpoch, HistoryCheck.getPlanId(history.map()),
                   Objects.requireNonNullElse(batch, DerivedKeys.DEFAULT_BATCH),
                   null)));
 

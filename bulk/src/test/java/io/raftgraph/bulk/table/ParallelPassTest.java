@@ -127,9 +127,7 @@ class ParallelPassTest {
     return new CsvTable(
         new InputFile(path),
         new CsvDialect(delimiter, CsvDialect.Quoting.DOUBLED),
-        0,
-        true,
-        List.of("id", "note"),
+        0, 1, List.of("id", "note"),
         2);
   }
 }

@@ -156,7 +156,10 @@ public final class ImportCommand implements Callable<Integer> {
         analysis
             .getFingerprintsByLabel()
             .forEach(new BatchRecorder(client, graph.getEdgeSearch(), mapping.batch)::recordBatch);
-        policies.applyPolicies(client, errorOutput);
+        if (mapping.batch == null && !analysis.getFingerprintsByLabel().isEmpty()) {
+          errorOutput.println("note: each row without a key becomes its own edge with a derived key. For links that requests name without a key, use --empty-key.");
+        }
+policies.applyPolicies(client, errorOutput);
       }
       ImportReport report = new ImportReport(output, sources);
       report.printTypes();

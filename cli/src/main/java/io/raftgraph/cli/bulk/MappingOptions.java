@@ -54,6 +54,9 @@ final class MappingOptions {
       description = "The key column. Default for edges: derived from the row's values.")
   @Nullable String keyColumn;
 
+  @Option(names = "--empty-key", description = "Gives edges without a key column the empty key, as a put without a key does, so there is one per source, label and target.")
+  boolean usesEmptyKey;
+
   @Option(
       names = "--timestamp",
       paramLabel = "COLUMN",
@@ -70,7 +73,7 @@ final class MappingOptions {
   @Option(
       names = "--allow-small-timestamps",
       description =
-          "Accepts numeric timestamps from 12 January to 26 April 1970, which usually have the wrong unit.")
+          "Accepts numeric timestamps that fall into 1970 or spell a date, which usually have the wrong unit.")
   boolean allowsSmallTimestamps;
 
   @Option(
@@ -116,9 +119,9 @@ final class MappingOptions {
 
   @Option(
       names = "--quoting",
-      paramLabel = "doubled|backslash|none",
+      paramLabel = "doubled|backslash|none|escaped",
       description =
-          "How a quoted CSV field escapes a quote; with none, quotes are text. Default: detected.")
+          "How a quoted CSV field escapes a quote; with none, quotes are text, and escaped is the text format of PostgreSQL and MySQL. Default: detected.")
   CsvDialect.@Nullable Quoting quoting;
 
   @Option(
@@ -174,7 +177,8 @@ final class MappingOptions {
       return "--key needs --edges or --vertices, and --vertex-label needs FILE...";
     } else if (decimalSeparator != null && decimalSeparator != '.' && decimalSeparator != ',') {
       return "--decimal-separator must be '.' or ','";
-    } else if (batch != null && keyColumn != null) {
+    } else if (usesEmptyKey && (keyColumn != null || batch != null)) { return "--empty-key excludes --key and --batch";
+} else if (batch != null && keyColumn != null) {
       return "--batch applies only to edges without --key";
     } else if (batch != null
         && (batch.isBlank() || batch.getBytes(UTF_8).length > Limits.MAX_LABEL_BYTES)) {
@@ -216,6 +220,6 @@ final class MappingOptions {
         dateOrder,
         batch,
         verbatimColumns,
-        primaryLabels);
+        primaryLabels, usesEmptyKey);
   }
 }

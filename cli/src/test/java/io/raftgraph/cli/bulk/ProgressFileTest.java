@@ -18,6 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class ProgressFileTest {
   @TempDir Path directory;
+private final RoutingResponse.Builder routing = RoutingResponse.newBuilder();
 
   @Test
   void supersededRunNeitherReplacesNorDeletesTheFile() throws IOException {
@@ -33,6 +34,17 @@ class ProgressFileTest {
   }
 
   @Test
+  void progressFromBeforeARecoveryPlanIsRefusedAndItsRunIsStillFenced() throws IOException {
+    ProgressFile earlierRun = startRun(null);
+    routing.getClusterMapBuilder().addRecoveryPlansBuilder().setId(7);
+
+    assertThatThrownBy(createProgressFile(null)::loadProgress).hasMessageContainingAll("force-leader", "without --resume");
+    startRun(null);
+    assertThat(createProgressFile(null).loadProgress()).isPresent();
+    assertThatThrownBy(earlierRun::deleteFile).hasMessageStartingWith("FENCED");
+  }
+
+@Test
   void resumeKeepsTheSavedBatch() throws IOException {
     startRun("monday");
 
@@ -95,7 +107,9 @@ class ProgressFileTest {
         directory.resolve("progress.json"),
         List.of(),
         options.toMapping(),
-        RoutingResponse.getDefaultInstance(),
+        routing.build(),
         new PrintWriter(Writer.nullWriter()));
   }
+
+
 }
