@@ -1,10 +1,8 @@
 package io.raftgraph.bulk;
 
-import io.raftgraph.protocol.v1.WriteResponse;
-import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.protocol.Bookmark;
-import java.util.List;
-
+import io.raftgraph.protocol.v1.ClusterMap;
+import io.raftgraph.protocol.v1.WriteResponse;
 
 /**
  * Stops a bulk write that spans an {@code admin force-leader}, which may have discarded rows that
@@ -21,13 +19,15 @@ public record HistoryCheck(ClusterMap map, String remedy) {
 
   /** Throws if another history than that of {@code map} has sent {@code response}. */
   public void checkResponse(WriteResponse response) {
-    if (Bookmark.decode(response.getBookmark()).historyId() != map.getHistoryId() + getPlanId(map)) {
+    if (Bookmark.decode(response.getBookmark()).historyId()
+        != map.getHistoryId() + getPlanId(map)) {
       throw createError();
     }
   }
 
   public BulkException createError() {
     return new BulkException(
-        "admin force-leader has rebuilt the cluster, which may have lost the rows that were written before it; " + remedy);
+        "admin force-leader has rebuilt the cluster, which may have lost the rows that were written before it; "
+            + remedy);
   }
 }

@@ -125,7 +125,12 @@ public final class ImportAnalysis implements Closeable {
     Map<InputFile, TableAnalysis> tables = new HashMap<>();
     for (TableLayout layout : layouts) {
       TableAnalysis table =
-          new TableAnalysis(layout, options, indexes, (long) tables.size() << ROW_INDEX_BITS, new DeclaredTypes(policies.getSchema()));
+          new TableAnalysis(
+              layout,
+              options,
+              indexes,
+              (long) tables.size() << ROW_INDEX_BITS,
+              new DeclaredTypes(policies.getSchema()));
       table.analyzeRows(warnings);
       if (options.quoting() == null && layout.table() instanceof CsvTable csv) {
         BackslashCheck.requireUnambiguousQuoting(csv);
@@ -133,8 +138,11 @@ public final class ImportAnalysis implements Closeable {
       tables.put(layout.table().file(), table);
     }
     indexes.labels().buildTable();
-    if (graph != null) { layouts.forEach(layout -> requireNonNull(tables.get(layout.table().file())).checkStoredKeys(graph)); }
-Set<String> propertyNames = new HashSet<>();
+    if (graph != null) {
+      layouts.forEach(
+          layout -> requireNonNull(tables.get(layout.table().file())).checkStoredKeys(graph));
+    }
+    Set<String> propertyNames = new HashSet<>();
     tables.values().forEach(table -> propertyNames.addAll(table.getPropertyNames()));
     Map<InputFile, ExportSource> exports = new HashMap<>();
     KnownTypes exportTypes = new KnownTypes(null);

@@ -1,17 +1,15 @@
 package io.raftgraph.bulk.analysis;
 
-import io.raftgraph.bulk.stored.StoredGraph;
-import io.raftgraph.bulk.input.FieldType;
-import io.raftgraph.bulk.column.ColumnType;
-import io.raftgraph.bulk.inference.DeclaredTypes;
-import java.util.Collection;
 import io.raftgraph.bulk.column.Column;
+import io.raftgraph.bulk.column.ColumnType;
 import io.raftgraph.bulk.conversion.IdentityCheck;
 import io.raftgraph.bulk.conversion.LongKeys;
 import io.raftgraph.bulk.conversion.TableSource;
 import io.raftgraph.bulk.conversion.ValueParser;
+import io.raftgraph.bulk.inference.DeclaredTypes;
 import io.raftgraph.bulk.inference.TableStatistics;
 import io.raftgraph.bulk.inference.TypeChooser;
+import io.raftgraph.bulk.input.FieldType;
 import io.raftgraph.bulk.input.InputFile;
 import io.raftgraph.bulk.input.InvalidRowException;
 import io.raftgraph.bulk.input.ParallelPass;
@@ -20,11 +18,13 @@ import io.raftgraph.bulk.layout.ColumnMapping;
 import io.raftgraph.bulk.layout.TableLayout;
 import io.raftgraph.bulk.lookup.DerivedKeys;
 import io.raftgraph.bulk.lookup.ImportIndexes;
+import io.raftgraph.bulk.stored.StoredGraph;
 import io.raftgraph.bulk.table.CsvTable;
 import io.raftgraph.protocol.v1.VertexId;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -42,7 +42,7 @@ import org.jspecify.annotations.Nullable;
 final class TableAnalysis {
   private final TableLayout layout;
   private final ColumnMapping options;
-private final InputFile file;
+  private final InputFile file;
   private final long pathHash;
   private final ImportIndexes indexes;
   private final long firstRowId;
@@ -54,9 +54,9 @@ private final InputFile file;
   private final Set<Column> overriddenColumns = new HashSet<>();
 
   /** The columns whose values can decide their type, or refuse the file. */
-private final List<Column> observedColumns;
+  private final List<Column> observedColumns;
 
-private final RowSample sample = new RowSample(List.of(), 0);
+  private final RowSample sample = new RowSample(List.of(), 0);
   private final TableStatistics statistics;
   private @Nullable Column timestamp;
   private long rowCount;
@@ -75,8 +75,14 @@ private final RowSample sample = new RowSample(List.of(), 0);
       Runnable indexRows) {}
 
   /** A row's id is {@code firstRowId} plus its index, and must be unique within the import. */
-  TableAnalysis(TableLayout layout, ColumnMapping options, ImportIndexes indexes, long firstRowId, DeclaredTypes declared) throws IOException {
-this.options = options;
+  TableAnalysis(
+      TableLayout layout,
+      ColumnMapping options,
+      ImportIndexes indexes,
+      long firstRowId,
+      DeclaredTypes declared)
+      throws IOException {
+    this.options = options;
     this.layout = layout;
     this.indexes = indexes;
     this.firstRowId = firstRowId;
@@ -108,8 +114,8 @@ this.options = options;
                         }));
     Column.checkDistinctNames(file, columns);
     properties = columns;
-observedColumns = columns.stream().filter(column -> isObserved(column, declared)).toList();
-statistics = createStatistics();
+    observedColumns = columns.stream().filter(column -> isObserved(column, declared)).toList();
+    statistics = createStatistics();
   }
 
   void analyzeRows(Consumer<String> warnings) {
@@ -142,7 +148,9 @@ statistics = createStatistics();
     Collection<Row> sampledRows = sample.getRowsByIndex().values();
     identities.checkShortMasks(sampledRows);
     BuiltInFieldCheck fieldCheck = new BuiltInFieldCheck(layout, options, parser);
-    properties.stream().filter(column -> !overriddenColumns.contains(column)).forEach(column -> fieldCheck.checkColumn(column, sampledRows, warnings));
+    properties.stream()
+        .filter(column -> !overriddenColumns.contains(column))
+        .forEach(column -> fieldCheck.checkColumn(column, sampledRows, warnings));
     if (layout.element() instanceof TableLayout.EdgeMapping && sample.getRowsByIndex().size() > 1) {
       identities.reportTotalsEdge(sample.getRowsByIndex().lastEntry().getValue(), warnings);
     }
@@ -153,7 +161,7 @@ statistics = createStatistics();
     identities.checkLeadingZeros(sample.getRowsByIndex().values(), graph);
   }
 
-List<String> getPropertyNames() {
+  List<String> getPropertyNames() {
     return properties.stream().map(Column::name).toList();
   }
 
@@ -173,7 +181,12 @@ List<String> getPropertyNames() {
         timestamp,
         parser,
         indexes,
-        new TableSource.Rows(firstRowId, rowCount, lastIndex, options.usesEmptyKey() ? null : rowHasher, identities));
+        new TableSource.Rows(
+            firstRowId,
+            rowCount,
+            lastIndex,
+            options.usesEmptyKey() ? null : rowHasher,
+            identities));
   }
 
   private List<VertexId> readSampledEndpoints() {
@@ -191,7 +204,8 @@ List<String> getPropertyNames() {
   }
 
   private TableStatistics createStatistics() {
-    return new TableStatistics(file, parser, observedColumns, timestamp); }
+    return new TableStatistics(file, parser, observedColumns, timestamp);
+  }
 
   private boolean isObserved(Column column, DeclaredTypes declared) {
     ColumnType type = column.type();
@@ -200,7 +214,8 @@ List<String> getPropertyNames() {
     } else if (overriddenColumns.contains(column)) {
       return type.element().isNumeric();
     }
-    return type.element() == FieldType.STRING && (type.isArray() || declared.hasNonStringType(column.name()));
+    return type.element() == FieldType.STRING
+        && (type.isArray() || declared.hasNonStringType(column.name()));
   }
 
   private AnalyzedChunk analyzeChunk(List<Row> rows, long firstRowIndex) {
@@ -212,7 +227,9 @@ List<String> getPropertyNames() {
           case TableLayout.VertexMapping vertices ->
               () -> wellFormedRows.forEach(vertices.observer());
           case TableLayout.EdgeMapping edges ->
-              edges.key() == null && !options.usesEmptyKey() ? hashRows(edges, rows, firstRowIndex) : () -> {};
+              edges.key() == null && !options.usesEmptyKey()
+                  ? hashRows(edges, rows, firstRowIndex)
+                  : () -> {};
         };
     return new AnalyzedChunk(
         chunkStatistics,

@@ -1,15 +1,15 @@
 package io.raftgraph.bulk.backup;
 
-import io.raftgraph.protocol.v1.ClusterMap;
-import io.raftgraph.bulk.HistoryCheck;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.raftgraph.bulk.BulkException;
+import io.raftgraph.bulk.HistoryCheck;
 import io.raftgraph.bulk.ParallelTasks;
 import io.raftgraph.bulk.policy.SchemaChanges;
 import io.raftgraph.bulk.policy.SchemaFile;
 import io.raftgraph.client.RaftGraphClient;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ApplySchemaRequest;
+import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.protocol.v1.EdgeTtl;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.GetRestoreStateRequest;
@@ -46,11 +46,14 @@ public record Restore(boolean isResume, PrintWriter errorOutput) {
             "the cluster has an incomplete restore of another backup, which may still write; use a new cluster");
       }
       if (isSameBackup && stored.getComplete()) {
-ClusterMap map = client.getTopology().routing().getClusterMap();
-// The state does not say whether the restore ended before or after the rebuild.
-if (HistoryCheck.getPlanId(map) != 0) {
-  throw new HistoryCheck(map, "unless this restore was completed after that, restore into a new cluster. Nothing was written").createError();
-}
+        ClusterMap map = client.getTopology().routing().getClusterMap();
+        // The state does not say whether the restore ended before or after the rebuild.
+        if (HistoryCheck.getPlanId(map) != 0) {
+          throw new HistoryCheck(
+                  map,
+                  "unless this restore was completed after that, restore into a new cluster. Nothing was written")
+              .createError();
+        }
         errorOutput.println("The restore was already complete; nothing was written.");
       } else {
         RestoreState started =
@@ -101,8 +104,11 @@ if (HistoryCheck.getPlanId(map) != 0) {
   private void writeBackup(
       RaftGraphClient client, BackupDirectory directory, Manifest manifest, RestoreState state)
       throws Exception {
-    HistoryCheck history = new HistoryCheck(client.getTopology().routing().getClusterMap(), "repeat the restore with --resume, which writes all rows again");
-AtomicInteger restoredCount = new AtomicInteger();
+    HistoryCheck history =
+        new HistoryCheck(
+            client.getTopology().routing().getClusterMap(),
+            "repeat the restore with --resume, which writes all rows again");
+    AtomicInteger restoredCount = new AtomicInteger();
     ParallelTasks.runForEach(
         manifest.shards(),
         PARALLEL_FILE_COUNT,

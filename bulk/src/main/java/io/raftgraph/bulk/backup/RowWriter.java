@@ -19,11 +19,11 @@ final class RowWriter {
   private final RaftGraphClient client;
   private final WriteRequest.Builder batch;
   private final HistoryCheck history;
-private int byteCount;
+  private int byteCount;
 
   /** The batches fence those of the earlier runs of {@code restore}. */
   RowWriter(RaftGraphClient client, RestoreState restore, HistoryCheck history) {
-this.history = history;
+    this.history = history;
     batch =
         WriteRequest.newBuilder()
             .setTimeoutMs(TIMEOUT_MS)

@@ -1,11 +1,11 @@
 package io.raftgraph.bulk.column;
 
-import java.time.ZoneOffset;
 import io.raftgraph.bulk.input.InvalidRowException;
 import java.text.ParsePosition;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.temporal.ChronoField;
@@ -82,10 +82,13 @@ public final class DateParser {
     }
     ZoneId zone = fields.query(TemporalQueries.offset());
     // In 2024-01-31-10:30, the last part may be a time or an offset. In UTC both give one instant.
-    if (zone instanceof ZoneOffset offset && offset.getTotalSeconds() < 0 && !fields.isSupported(ChronoField.HOUR_OF_DAY) && !defaultZone.normalized().equals(ZoneOffset.UTC)) {
+    if (zone instanceof ZoneOffset offset
+        && offset.getTotalSeconds() < 0
+        && !fields.isSupported(ChronoField.HOUR_OF_DAY)
+        && !defaultZone.normalized().equals(ZoneOffset.UTC)) {
       throw new DateTimeException("an offset without a time is ambiguous");
     }
-if (zone == null) {
+    if (zone == null) {
       zone = Objects.requireNonNullElse(fields.query(TemporalQueries.zoneId()), defaultZone);
     }
     return LocalDate.of(

@@ -1,24 +1,24 @@
 package io.raftgraph.bulk.conversion;
 
-import static java.util.Objects.requireNonNull;
-import io.raftgraph.protocol.v1.VertexId;
-import java.util.LinkedHashMap;
-import java.util.Comparator;
-import java.util.Collection;
-import io.raftgraph.bulk.stored.LeadingZeros;
-import io.raftgraph.bulk.stored.StoredGraph;
-import io.raftgraph.bulk.column.SpreadsheetText;
 import static io.raftgraph.bulk.input.InvalidRowException.quoteText;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.CharMatcher;
 import io.raftgraph.bulk.BulkException;
 import io.raftgraph.bulk.column.Column;
+import io.raftgraph.bulk.column.SpreadsheetText;
 import io.raftgraph.bulk.input.FieldType;
 import io.raftgraph.bulk.input.InvalidRowException;
 import io.raftgraph.bulk.input.Row;
 import io.raftgraph.bulk.layout.TableLayout;
+import io.raftgraph.bulk.stored.LeadingZeros;
+import io.raftgraph.bulk.stored.StoredGraph;
+import io.raftgraph.protocol.v1.VertexId;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -99,14 +99,21 @@ public final class IdentityCheck {
       Pattern.compile(
           "[+-]?\\d++(?:(?<scientific>(?:[.,]\\d++[eE][+-]?|[eE][+-])\\d++)|(?<decimal>[.,]0++)|(?:,\\d{3})++(?:\\.0++)?)");
 
-  private static final String MASKED_PROBLEM = "is masked, so different keys may look alike; export the complete keys or tokens for them";
-private static final Pattern TOTAL = Pattern.compile("(?i)((grand )?totals?|sum):?");
+  private static final String MASKED_PROBLEM =
+      "is masked, so different keys may look alike; export the complete keys or tokens for them";
+  private static final Pattern TOTAL = Pattern.compile("(?i)((grand )?totals?|sum):?");
   private static final CharMatcher DIGITS = CharMatcher.inRange('0', '9');
-  
-/** White space, the zero-width space, the direction marks, the word joiner and the byte order mark. */
-private static final CharMatcher PADDING = CharMatcher.whitespace().or(CharMatcher.anyOf("\u200B\u200E\u200F\u2060\uFEFF")).precomputed();
 
-private static final char REPLACEMENT_CHARACTER = '\uFFFD';
+  /**
+   * White space, the zero-width space, the direction marks, the word joiner and the byte order
+   * mark.
+   */
+  private static final CharMatcher PADDING =
+      CharMatcher.whitespace()
+          .or(CharMatcher.anyOf("\u200B\u200E\u200F\u2060\uFEFF"))
+          .precomputed();
+
+  private static final char REPLACEMENT_CHARACTER = '\uFFFD';
 
   private final TableLayout layout;
   private final ValueParser parser;
@@ -171,9 +178,11 @@ private static final char REPLACEMENT_CHARACTER = '\uFFFD';
    */
   public void checkShortMasks(Collection<Row> sample) {
     for (Column column : keyColumns) {
-      List<Row> masked = sample.stream().filter(row -> MaskedKeys.hasShortMask(column.readText(row))).toList();
+      List<Row> masked =
+          sample.stream().filter(row -> MaskedKeys.hasShortMask(column.readText(row))).toList();
       if (masked.size() > sample.size() / 2) {
-        throw createRefusal(masked.getFirst().line(), column, column.readText(masked.getFirst()), MASKED_PROBLEM);
+        throw createRefusal(
+            masked.getFirst().line(), column, column.readText(masked.getFirst()), MASKED_PROBLEM);
       }
     }
   }
@@ -188,15 +197,25 @@ private static final char REPLACEMENT_CHARACTER = '\uFFFD';
       sample.stream()
           .filter(row -> DIGITS.matchesAllOf(column.readText(row)))
           .sorted(Comparator.comparingInt(row -> column.readText(row).length()))
-          .forEach(row -> layout.findVertex(row, column).ifPresent(vertex -> rowsByVertex.putIfAbsent(vertex, row)));
-      LeadingZeros.findMismatch(List.copyOf(rowsByVertex.keySet()), graph).ifPresent(mismatch -> {
-        throw createRefusal(requireNonNull(rowsByVertex.get(mismatch.vertex())).line(), column, mismatch.vertex().getKey(),
-            "is not stored, but %s is, so one of them has probably lost its leading zeros; export the column as text".formatted(quoteText(mismatch.storedKey())));
-      });
+          .forEach(
+              row ->
+                  layout
+                      .findVertex(row, column)
+                      .ifPresent(vertex -> rowsByVertex.putIfAbsent(vertex, row)));
+      LeadingZeros.findMismatch(List.copyOf(rowsByVertex.keySet()), graph)
+          .ifPresent(
+              mismatch -> {
+                throw createRefusal(
+                    requireNonNull(rowsByVertex.get(mismatch.vertex())).line(),
+                    column,
+                    mismatch.vertex().getKey(),
+                    "is not stored, but %s is, so one of them has probably lost its leading zeros; export the column as text"
+                        .formatted(quoteText(mismatch.storedKey())));
+              });
     }
   }
 
-/** Throws an {@link InvalidRowException} if a key or the label of {@code row} is missing. */
+  /** Throws an {@link InvalidRowException} if a key or the label of {@code row} is missing. */
   void rejectMissingIdentity(Row row) {
     for (Column column : layout.identityColumns()) {
       String text = column.readText(row);
@@ -266,11 +285,13 @@ private static final char REPLACEMENT_CHARACTER = '\uFFFD';
     if (text.indexOf(REPLACEMENT_CHARACTER) >= 0) {
       return "has lost a character in a conversion between encodings; export the file as UTF-8";
     }
-    if (row.types().isEmpty() && SpreadsheetText.isWrapped(text)) { return SpreadsheetText.PROBLEM; }
+    if (row.types().isEmpty() && SpreadsheetText.isWrapped(text)) {
+      return SpreadsheetText.PROBLEM;
+    }
     if (PADDING.matches(text.charAt(0)) || PADDING.matches(text.charAt(text.length() - 1))) {
       return "starts or ends with a space or an invisible character, and so differs from the plain text; trim the column";
     }
-boolean isJsonExponent =
+    boolean isJsonExponent =
         !row.types().isEmpty()
             && row.types().get(column.index()) == FieldType.DOUBLE
             && (text.contains("e") || text.contains("E"));
@@ -290,9 +311,13 @@ boolean isJsonExponent =
   private void checkSingleLabel(Row row, Column column) {
     String label = layout.element().label().apply(row);
     if ((label.startsWith(":") || label.contains("|")) && !column.readText(row).isEmpty()) {
-      throw createRefusal(row.line(), column, label, "looks like a list of labels in another syntax; write one label, or separate them with ; and choose with --primary-label LABEL");
+      throw createRefusal(
+          row.line(),
+          column,
+          label,
+          "looks like a list of labels in another syntax; write one label, or separate them with ; and choose with --primary-label LABEL");
     }
-if (label.contains(";") && !column.readText(row).isEmpty()) {
+    if (label.contains(";") && !column.readText(row).isEmpty()) {
       throw createRefusal(
           row.line(),
           column,

@@ -8,20 +8,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * Summarizes a column's decimal or hexadecimal keys that have more digits than a spreadsheet keeps,
  * in consecutive rows. A number that ends with 0 and lacks the check digit of a card number counts
- * as rounded, unless the column has enough <em>arbitrary</em> keys: one for every such number, or just one if there are fewer than five.
- * An arbitrary key is neither such a number nor a card number. Among random numbers, nine are
- * arbitrary for each that looks rounded.
+ * as rounded, unless the column has enough <em>arbitrary</em> keys: one for every such number, or
+ * just one if there are fewer than five. An arbitrary key is neither such a number nor a card
+ * number. Among random numbers, nine are arbitrary for each that looks rounded.
  */
 public final class LongKeys {
   /** A spreadsheet replaces the later digits of an integer with zeros. */
   private static final int SPREADSHEET_DIGIT_COUNT = 15;
 
-  
-
   /** Fewer such numbers outnumber the arbitrary keys in more than 1 of 1,000 intact columns. */
-private static final int MIN_SIGNIFICANT_KEY_COUNT = 5;
+  private static final int MIN_SIGNIFICANT_KEY_COUNT = 5;
 
-/** Bounds the memory. A column with this many arbitrary keys is accepted. */
+  /** Bounds the memory. A column with this many arbitrary keys is accepted. */
   private static final int MAX_ARBITRARY_KEY_COUNT = 100;
 
   private static final int MAX_ROUNDED_KEY_COUNT = MAX_ARBITRARY_KEY_COUNT;
@@ -78,7 +76,8 @@ private static final int MIN_SIGNIFICANT_KEY_COUNT = 5;
   /** Returns the first rounded key. A column's only key is no evidence of rounding. */
   @Nullable Key findRoundedKey() {
     return hasSeveralKeys
-            && roundedKeys.size() > arbitraryKeys.size() && (arbitraryKeys.isEmpty() || roundedKeys.size() >= MIN_SIGNIFICANT_KEY_COUNT)
+            && roundedKeys.size() > arbitraryKeys.size()
+            && (arbitraryKeys.isEmpty() || roundedKeys.size() >= MIN_SIGNIFICANT_KEY_COUNT)
         ? roundedKey
         : null;
   }

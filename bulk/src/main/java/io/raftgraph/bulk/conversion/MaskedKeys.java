@@ -27,11 +27,14 @@ final class MaskedKeys {
       CharMatcher.anyOf("Xx*#\u2022\u25CF\u2026").precomputed();
 
   /** {@code xx1234} and {@code jxxxx@example.com}. */
-  private static final Pattern SHORT_MASK = Pattern.compile("(?i)x{2,3}[ -]?\\d{2,4}|\\w{0,3}x{3,}+\\w?@.*");
+  private static final Pattern SHORT_MASK =
+      Pattern.compile("(?i)x{2,3}[ -]?\\d{2,4}|\\w{0,3}x{3,}+\\w?@.*");
 
-private MaskedKeys() {}
+  private MaskedKeys() {}
 
-  static boolean hasShortMask(String key) { return SHORT_MASK.matcher(key).matches(); }
+  static boolean hasShortMask(String key) {
+    return SHORT_MASK.matcher(key).matches();
+  }
 
   static boolean isMasked(String key) {
     return (MASK_CHARACTERS.matchesAnyOf(key) || key.contains("..."))

@@ -122,9 +122,7 @@ public final class TableSource implements ImportSource {
         output
             .writeDelimitedTag(PutEdge.KEY_FIELD_NUMBER)
             .writeString(
-                edge.key() == null
-                    ? deriveKey(row, rowIndex)
-                    : edge.key().readRequiredText(row));
+                edge.key() == null ? deriveKey(row, rowIndex) : edge.key().readRequiredText(row));
         output.writeVarintField(
             PutEdge.TIMESTAMP_MS_FIELD_NUMBER,
             timestamp == null ? 0 : readTimestamp(timestamp, row, parser));
@@ -139,10 +137,12 @@ public final class TableSource implements ImportSource {
   }
 
   private String deriveKey(Row row, long rowIndex) {
-    return rows.hasher == null ? "" : indexes.keys().getKey(rows.hasher.applyAsLong(row), rows.firstId + rowIndex);
+    return rows.hasher == null
+        ? ""
+        : indexes.keys().getKey(rows.hasher.applyAsLong(row), rows.firstId + rowIndex);
   }
 
-public boolean lacksTimestamps() {
+  public boolean lacksTimestamps() {
     return timestamp == null && !hasOnlyVertices();
   }
 
@@ -238,7 +238,10 @@ public boolean lacksTimestamps() {
     try {
       return parser.parseValue(text, requireNonNull(column.type()));
     } catch (InvalidRowException e) {
-      String option = parser.isAmbiguousNumber(text) ? "--decimal-separator" : "--null, or --type unless the schema declares the property";
+      String option =
+          parser.isAmbiguousNumber(text)
+              ? "--decimal-separator"
+              : "--null, or --type unless the schema declares the property";
       throw column.createRejection(row, e.getReason() + "; correct it or use " + option);
     }
   }

@@ -1,6 +1,5 @@
 package io.raftgraph.bulk.conversion;
 
-import io.raftgraph.bulk.table.CsvDialect;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -13,6 +12,7 @@ import io.raftgraph.bulk.column.TimestampParser;
 import io.raftgraph.bulk.input.InvalidRowException;
 import io.raftgraph.bulk.input.Row;
 import io.raftgraph.bulk.layout.ColumnMapping;
+import io.raftgraph.bulk.table.CsvDialect;
 import io.raftgraph.bulk.table.CsvTable;
 import io.raftgraph.bulk.table.Table;
 import io.raftgraph.client.Elements;
@@ -40,11 +40,11 @@ public final class ValueParser {
   private static final long MIN_TEN_DIGITS = 1_000_000_000;
 
   /** {@code yyyyMMdd}, with an optional {@code HHmmss}. */
-  private static final Pattern COMPACT_DATE = Pattern.compile("(19|20)\\d\\d(0[1-9]|1[0-2])[0-3]\\d(\\d{6})?");
+  private static final Pattern COMPACT_DATE =
+      Pattern.compile("(19|20)\\d\\d(0[1-9]|1[0-2])[0-3]\\d(\\d{6})?");
 
   /** A spreadsheet shows an integer with this many digits in scientific notation. */
   private static final int MIN_ROUNDED_DIGITS = 12;
-
 
   /** U+2212, with which locales such as Swedish format negative numbers. */
   private static final char UNICODE_MINUS_SIGN = '−';
@@ -66,7 +66,10 @@ public final class ValueParser {
             && table instanceof CsvTable csv
             && csv.dialect().delimiter() != ',';
     recognizesNullWord = isCsv && options.nullMarkers().isEmpty();
-    nullMarkers = recognizesNullWord && options.quoting() != CsvDialect.Quoting.ESCAPED ? List.of("\\N") : options.nullMarkers();
+    nullMarkers =
+        recognizesNullWord && options.quoting() != CsvDialect.Quoting.ESCAPED
+            ? List.of("\\N")
+            : options.nullMarkers();
     epochUnit = options.epochUnit();
     allowsSmallTimestamps = options.allowsSmallTimestamps();
     dateParser = new DateParser(options.dateOrder());
@@ -152,10 +155,15 @@ public final class ValueParser {
     }
     long timestampMs = TimestampParser.parseNumber(number, epochUnit);
     if (!allowsSmallTimestamps && isCompactDate(number)) {
-      throw new InvalidRowException("looks like a date without separators; write it as 2024-01-31T23:59:00, or add --allow-small-timestamps if it counts from 1970");
+      throw new InvalidRowException(
+          "looks like a date without separators; write it as 2024-01-31T23:59:00, or add --allow-small-timestamps if it counts from 1970");
     }
     // A number of ten digits that ends up in the first 116 days of 1970 has too small a unit.
-    if (!allowsSmallTimestamps && (Timestamps.isProbablyInSeconds(timestampMs) || (timestampMs >= 0 && timestampMs < MIN_TEN_DIGITS && Double.parseDouble(number) >= MIN_TEN_DIGITS))) {
+    if (!allowsSmallTimestamps
+        && (Timestamps.isProbablyInSeconds(timestampMs)
+            || (timestampMs >= 0
+                && timestampMs < MIN_TEN_DIGITS
+                && Double.parseDouble(number) >= MIN_TEN_DIGITS))) {
       throw new InvalidRowException(
           "is %s, and so probably in a larger unit; check --timestamp-unit, or add --allow-small-timestamps"
               .formatted(Instant.ofEpochMilli(timestampMs)));
@@ -164,10 +172,11 @@ public final class ValueParser {
   }
 
   private static boolean isCompactDate(String number) {
-    return (number.length() == 8 || number.length() == 14) && COMPACT_DATE.matcher(number).matches();
+    return (number.length() == 8 || number.length() == 14)
+        && COMPACT_DATE.matcher(number).matches();
   }
 
-private Object parseElement(String text, ColumnType type) {
+  private Object parseElement(String text, ColumnType type) {
     return switch (type.element()) {
       case STRING -> text;
       case INTEGER -> parseInteger(normalizeNumber(text.strip()));
@@ -180,7 +189,9 @@ private Object parseElement(String text, ColumnType type) {
 
   private static long parseInteger(String number) {
     Long value = Longs.tryParse(number);
-    if (value != null) { return value; }
+    if (value != null) {
+      return value;
+    }
     try {
       BigDecimal decimal = new BigDecimal(number);
       long integer = decimal.longValueExact();

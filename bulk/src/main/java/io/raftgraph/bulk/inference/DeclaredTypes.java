@@ -1,7 +1,5 @@
 package io.raftgraph.bulk.inference;
 
-import java.util.stream.Stream;
-import java.util.Set;
 import io.raftgraph.bulk.column.ColumnType;
 import io.raftgraph.bulk.inference.KnownTypes.ElementLabel;
 import io.raftgraph.bulk.input.FieldType;
@@ -11,6 +9,8 @@ import io.raftgraph.protocol.v1.Schema;
 import io.raftgraph.protocol.v1.VertexSchema;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /** The types that a schema gives to the columns of an import. */
 public record DeclaredTypes(Schema schema) {
@@ -26,16 +26,22 @@ public record DeclaredTypes(Schema schema) {
     return !schema.getStrict() || getTypeNames(label).containsKey(property);
   }
 
-  Set<String> getPropertyNames(ElementLabel label) { return getTypeNames(label).keySet(); }
+  Set<String> getPropertyNames(ElementLabel label) {
+    return getTypeNames(label).keySet();
+  }
 
   /** Returns whether any label declares {@code property}, in any case, as other than a string. */
   public boolean hasNonStringType(String property) {
-    return Stream.concat(schema.getVerticesMap().values().stream().map(VertexSchema::getPropertiesMap), schema.getEdgesMap().values().stream().map(EdgeSchema::getPropertiesMap))
+    return Stream.concat(
+            schema.getVerticesMap().values().stream().map(VertexSchema::getPropertiesMap),
+            schema.getEdgesMap().values().stream().map(EdgeSchema::getPropertiesMap))
         .flatMap(types -> types.entrySet().stream())
-        .anyMatch(entry -> entry.getKey().equalsIgnoreCase(property) && !entry.getValue().equals("string"));
+        .anyMatch(
+            entry ->
+                entry.getKey().equalsIgnoreCase(property) && !entry.getValue().equals("string"));
   }
 
-/** A declared list becomes an array type. */
+  /** A declared list becomes an array type. */
   Optional<ColumnType> findType(ElementLabel label, String property) {
     return Optional.ofNullable(getTypeNames(label).get(property))
         .flatMap(PropertyType::findBySchemaName)

@@ -43,10 +43,13 @@ public final class KnownTypes {
 
   /** Returns the properties of {@code label} that have a type. */
   List<String> listPropertyNames(ElementLabel label) {
-    return typesByKey.entrySet().stream().filter(entry -> entry.getKey().label.equals(label) && !entry.getValue().isEmpty()).map(entry -> entry.getKey().property).toList();
+    return typesByKey.entrySet().stream()
+        .filter(entry -> entry.getKey().label.equals(label) && !entry.getValue().isEmpty())
+        .map(entry -> entry.getKey().property)
+        .toList();
   }
 
-/** Adds the stored type of each of {@code properties} that has none yet. */
+  /** Adds the stored type of each of {@code properties} that has none yet. */
   void loadStoredTypes(ElementLabel label, List<String> properties) {
     // The conversion rejects the rows that have a longer label or name.
     if (graph == null || !StoredGraph.isValidLabel(label.name)) {

@@ -51,12 +51,16 @@ public record TypeChooser(
     List<Column> typedColumns = new ArrayList<>();
     for (Column column : layout.properties()) {
       List<ElementLabel> labels =
-        columnsByLabel.entrySet().stream()
-            .filter(entry -> entry.getValue().get(column.index()))
-            .map(entry -> toElementLabel(entry.getKey()))
-            .toList();
-      String name = new PropertyNames(layout, origins).chooseName(column, labels, overriddenColumns.contains(column));
-      ColumnType type = chooseType(column, name, labels, warnings); if (type != null) { typedColumns.add(new Column(column.index(), name, type, column.isSet()));
+          columnsByLabel.entrySet().stream()
+              .filter(entry -> entry.getValue().get(column.index()))
+              .map(entry -> toElementLabel(entry.getKey()))
+              .toList();
+      String name =
+          new PropertyNames(layout, origins)
+              .chooseName(column, labels, overriddenColumns.contains(column));
+      ColumnType type = chooseType(column, name, labels, warnings);
+      if (type != null) {
+        typedColumns.add(new Column(column.index(), name, type, column.isSet()));
       }
     }
     return typedColumns;
@@ -71,16 +75,28 @@ public record TypeChooser(
   }
 
   private void loadTypes(ElementLabel label, BitSet columns) {
-    List<Column> undeclared = layout.properties().stream()
+    List<Column> undeclared =
+        layout.properties().stream()
             .filter(column -> columns.get(column.index()) && statistics.mayHaveValues(column))
             .filter(column -> !overriddenColumns.contains(column))
             .filter(column -> origins.declared.permitsProperty(label, column.name()))
- .filter(column -> origins.declared.getPropertyNames(label).stream().noneMatch(column.name()::equalsIgnoreCase)).toList();
- origins.known.loadStoredTypes(label, undeclared.stream().map(Column::name).toList());
- origins.known.loadStoredTypes(label, undeclared.stream().filter(column -> origins.known.getTypes(label, column.name()).isEmpty()).flatMap(new PropertyNames(layout, origins)::streamOtherSpellings).toList());
+            .filter(
+                column ->
+                    origins.declared.getPropertyNames(label).stream()
+                        .noneMatch(column.name()::equalsIgnoreCase))
+            .toList();
+    origins.known.loadStoredTypes(label, undeclared.stream().map(Column::name).toList());
+    origins.known.loadStoredTypes(
+        label,
+        undeclared.stream()
+            .filter(column -> origins.known.getTypes(label, column.name()).isEmpty())
+            .flatMap(new PropertyNames(layout, origins)::streamOtherSpellings)
+            .toList());
   }
 
-  private @Nullable ColumnType chooseType(Column column, String name, List<ElementLabel> labels, Consumer<String> warnings) { ColumnType declared = findDeclaredType(column, name, labels);
+  private @Nullable ColumnType chooseType(
+      Column column, String name, List<ElementLabel> labels, Consumer<String> warnings) {
+    ColumnType declared = findDeclaredType(column, name, labels);
     List<Set<FieldType>> typesByLabel =
         statistics.mayHaveValues(column)
             ? labels.stream().map(label -> origins.known.getTypes(label, name)).toList()
@@ -96,10 +112,7 @@ public record TypeChooser(
     }
     for (ElementLabel label : labels) {
       checkConflict(
-          column,
-          type,
-          origins.exported.getTypes(label, name),
-          "an export of this command");
+          column, type, origins.exported.getTypes(label, name), "an export of this command");
     }
     for (Set<FieldType> types : typesByLabel) {
       checkConflict(column, type, types, "the cluster or an earlier file");
@@ -108,10 +121,10 @@ public record TypeChooser(
     return type;
   }
 
-  private @Nullable ColumnType findDeclaredType(Column column, String name, List<ElementLabel> labels) {
+  private @Nullable ColumnType findDeclaredType(
+      Column column, String name, List<ElementLabel> labels) {
     for (ElementLabel label : labels) {
-      if (statistics.mayHaveValues(column)
-          && !origins.declared.permitsProperty(label, name)) {
+      if (statistics.mayHaveValues(column) && !origins.declared.permitsProperty(label, name)) {
         throw createError(
             "the strict schema does not declare the property %s of %s; declare it, or add --ignore %s",
             quoteText(column.name()), quoteText(label.name()), column.name());

@@ -1,6 +1,5 @@
 package io.raftgraph.bulk.inference;
 
-import io.raftgraph.bulk.column.SpreadsheetText;
 import static io.raftgraph.bulk.input.InvalidRowException.quoteText;
 import static java.util.Objects.requireNonNull;
 
@@ -10,6 +9,7 @@ import io.raftgraph.bulk.BulkException;
 import io.raftgraph.bulk.column.Column;
 import io.raftgraph.bulk.column.ColumnType;
 import io.raftgraph.bulk.column.NumberSyntax;
+import io.raftgraph.bulk.column.SpreadsheetText;
 import io.raftgraph.bulk.conversion.ValueParser;
 import io.raftgraph.bulk.input.FieldType;
 import io.raftgraph.bulk.input.InputFile;
@@ -60,7 +60,8 @@ final class TypeInference {
     BRACKETED,
     /** {@code '+4930123456} in a CSV field. */
     SPREADSHEET_TEXT,
-    TEXT }
+    TEXT
+  }
 
   private record Example(long line, String text) {}
 
@@ -119,9 +120,15 @@ final class TypeInference {
       if (!isUntyped && classifyText(number).isNumeric()) {
         addNumber(number, classifyText(number), row);
       }
-      hasOnlyQuantities = hasOnlyQuantities && QUANTITY.matcher(text).matches() && !InetAddresses.isInetAddress(text);
-      if (isUntyped && isBracketed(text)) { addExample(ValueForm.BRACKETED, row); }
-      else if (isUntyped && SpreadsheetText.isWrapped(text)) { addExample(ValueForm.SPREADSHEET_TEXT, row); }
+      hasOnlyQuantities =
+          hasOnlyQuantities
+              && QUANTITY.matcher(text).matches()
+              && !InetAddresses.isInetAddress(text);
+      if (isUntyped && isBracketed(text)) {
+        addExample(ValueForm.BRACKETED, row);
+      } else if (isUntyped && SpreadsheetText.isWrapped(text)) {
+        addExample(ValueForm.SPREADSHEET_TEXT, row);
+      }
       addExample(ValueForm.TEXT, row);
       if (isUntyped && parser.isAmbiguousNumber(number)) {
         ambiguousCount++;
@@ -131,10 +138,11 @@ final class TypeInference {
   }
 
   private static boolean isBracketed(String text) {
-    return (text.startsWith("[") && text.endsWith("]")) || (text.startsWith("{") && text.endsWith("}"));
+    return (text.startsWith("[") && text.endsWith("]"))
+        || (text.startsWith("{") && text.endsWith("}"));
   }
 
-boolean hasValues() {
+  boolean hasValues() {
     return valueCount > 0 || hasForm(ValueForm.EMPTY_STRING);
   }
 
@@ -149,16 +157,27 @@ boolean hasValues() {
       @Nullable ColumnType givenType, Set<FieldType> knownTypes, Consumer<String> warnings) {
     if (givenType != null && !givenType.equals(ColumnType.STRING)) {
       if (givenType.element().isNumeric()) {
-        checkDecimalPoint(); } else if (givenType.isArray() && givenType.element() == FieldType.STRING) {
-        refuseForm(ValueForm.BRACKETED, "has the value %s, which may be an array in another syntax or one element",
-          "--type %1$s:list if it is a JSON array, or --type %1$s:string[] to split it only at semicolons".formatted(column.name()));
-      } return givenType;
+        checkDecimalPoint();
+      } else if (givenType.isArray() && givenType.element() == FieldType.STRING) {
+        refuseForm(
+            ValueForm.BRACKETED,
+            "has the value %s, which may be an array in another syntax or one element",
+            "--type %1$s:list if it is a JSON array, or --type %1$s:string[] to split it only at semicolons"
+                .formatted(column.name()));
+      }
+      return givenType;
     }
     FieldType type = givenType != null ? FieldType.STRING : inferType(knownTypes, warnings);
     if (type == FieldType.STRING && hasForm(ValueForm.SPREADSHEET_TEXT)) {
-      throw new BulkException("%s, or add --type %s:string to import the text as it is".formatted(describeExample(ValueForm.SPREADSHEET_TEXT, "has the value %s, which " + SpreadsheetText.PROBLEM), column.name()));
+      throw new BulkException(
+          "%s, or add --type %s:string to import the text as it is"
+              .formatted(
+                  describeExample(
+                      ValueForm.SPREADSHEET_TEXT,
+                      "has the value %s, which " + SpreadsheetText.PROBLEM),
+                  column.name()));
     }
-if (type == FieldType.STRING && hasForm(ValueForm.NULL_WORD)) {
+    if (type == FieldType.STRING && hasForm(ValueForm.NULL_WORD)) {
       warnings.accept(
           describeExample(
               ValueForm.NULL_WORD,

@@ -43,7 +43,8 @@ public record ColumnMapping(
     DateParser.@Nullable DateOrder dateOrder,
     @Nullable String batch,
     List<String> verbatimColumns,
-    List<String> primaryLabels, boolean usesEmptyKey) {
+    List<String> primaryLabels,
+    boolean usesEmptyKey) {
   /** Returns the files of {@code --edges} or {@code --vertices}. */
   public List<Path> getMappedFiles() {
     return edgeFiles.isEmpty() ? vertexFiles : edgeFiles;
@@ -93,7 +94,8 @@ public record ColumnMapping(
               dateOrder
             })
         + Objects.toString(delimiter, "")
-        + (primaryLabels.isEmpty() ? "" : primaryLabels) + (usesEmptyKey ? "empty key" : "");
+        + (primaryLabels.isEmpty() ? "" : primaryLabels)
+        + (usesEmptyKey ? "empty key" : "");
   }
 
   /** Returns the type of {@code COLUMN:TYPE}, or null if it is unknown. */

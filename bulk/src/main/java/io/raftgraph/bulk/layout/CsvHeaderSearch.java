@@ -25,7 +25,7 @@ public record CsvHeaderSearch(
   private static final double MIN_AMBIGUOUS_LINE_RATIO = 0.75;
 
   private static final int MAX_HEADER_LINE = 100;
-private static final int MAX_HEADER_LINE_COUNT = 50;
+  private static final int MAX_HEADER_LINE_COUNT = 50;
 
   /**
    * Finds the first line and a delimiter that give fields which satisfy {@code isHeader}.
@@ -87,8 +87,7 @@ private static final int MAX_HEADER_LINE_COUNT = 50;
             .filter(line -> line.dialect().delimiter() == delimiter)
             .findFirst()
             .orElseThrow();
-    return new CsvTable(
-        file, best.dialect(), commentCount, 0, columnNames, best.maxFieldCount());
+    return new CsvTable(file, best.dialect(), commentCount, 0, columnNames, best.maxFieldCount());
   }
 
   private Delimiter chooseDelimiter(Map<Delimiter, Long> lineCounts) {
@@ -114,13 +113,18 @@ private static final int MAX_HEADER_LINE_COUNT = 50;
     for (int index = 0; index < lines.size(); index++) {
       for (Delimiter delimiter : delimiters) {
         CsvDialect dialect = new CsvDialect(delimiter.character, quoting);
-        int lineCount = dialect.countRecordLines(lines.subList(index, Math.min(lines.size(), index + MAX_HEADER_LINE_COUNT)));
-List<String> fields = splitLine(String.join("\n", lines.subList(index, index + lineCount)), dialect);
+        int lineCount =
+            dialect.countRecordLines(
+                lines.subList(index, Math.min(lines.size(), index + MAX_HEADER_LINE_COUNT)));
+        List<String> fields =
+            splitLine(String.join("\n", lines.subList(index, index + lineCount)), dialect);
         candidates.add(
             new CsvTable(
                 file,
                 dialect,
-                index, lineCount, fields.subList(0, CsvTable.countUsedFields(fields)),
+                index,
+                lineCount,
+                fields.subList(0, CsvTable.countUsedFields(fields)),
                 fields.size()));
       }
     }

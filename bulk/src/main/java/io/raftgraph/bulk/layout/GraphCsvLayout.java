@@ -1,6 +1,5 @@
 package io.raftgraph.bulk.layout;
 
-import java.util.LinkedHashMap;
 import static io.raftgraph.bulk.input.InvalidRowException.quoteText;
 
 import com.google.common.base.CharMatcher;
@@ -18,6 +17,7 @@ import java.time.DateTimeException;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -43,9 +43,9 @@ public final class GraphCsvLayout {
       Pattern.compile("(?<column>[^{]*:[^{]*?)\\s*\\{(?<options>.*)}");
 
   /** A point is stored as its text, so {@code crs} changes nothing. */
-private static final List<String> HEADER_OPTIONS = List.of("label", "id-type", "timezone", "crs");
+  private static final List<String> HEADER_OPTIONS = List.of("label", "id-type", "timezone", "crs");
 
-/** Keeps all labels of a vertex whose label {@code --primary-label} may select. */
+  /** Keeps all labels of a vertex whose label {@code --primary-label} may select. */
   private static final String LABELS_PROPERTY = "labels";
 
   private enum Role {
@@ -112,7 +112,7 @@ private static final List<String> HEADER_OPTIONS = List.of("label", "id-type", "
   }
 
   private void addColumn(int index, String header) {
-checkHeaderOptions(header);
+    checkHeaderOptions(header);
     Matcher system = SYSTEM_HEADER.matcher(header);
     if (!system.matches()) {
       properties.add(parsePropertyHeader(index, header));
@@ -139,13 +139,16 @@ checkHeaderOptions(header);
     }
     String name = system.group("name");
     if (role == Role.ID && name != null && !name.isEmpty()) {
-      properties.add(new Column(index, name, readIdType(header))); } }
+      properties.add(new Column(index, name, readIdType(header)));
+    }
+  }
 
   private ColumnType readIdType(String header) {
     String name = Objects.requireNonNullElse(findHeaderOption(header, "id-type"), "string");
     ColumnType type = ColumnType.parseName(name);
     if (type == null || type.isArray()) {
-      throw file.createError("column %s has the unsupported id-type %s".formatted(quoteText(header), quoteText(name)));
+      throw file.createError(
+          "column %s has the unsupported id-type %s".formatted(quoteText(header), quoteText(name)));
     }
     return type;
   }
@@ -153,7 +156,9 @@ checkHeaderOptions(header);
   private void checkHeaderOptions(String header) {
     for (String name : parseHeaderOptions(header).keySet()) {
       if (!HEADER_OPTIONS.contains(name)) {
-        throw file.createError("column %s has the option %s, which is not among %s".formatted(quoteText(header), quoteText(name), HEADER_OPTIONS));
+        throw file.createError(
+            "column %s has the option %s, which is not among %s"
+                .formatted(quoteText(header), quoteText(name), HEADER_OPTIONS));
       }
     }
   }
@@ -183,17 +188,24 @@ checkHeaderOptions(header);
     return new Column(index, header.substring(0, separator).replace("\\:", ":"), type, isSet);
   }
 
-  private static @Nullable String findHeaderOption(String header, String name) { return parseHeaderOptions(header).get(name); }
+  private static @Nullable String findHeaderOption(String header, String name) {
+    return parseHeaderOptions(header).get(name);
+  }
 
-/** The names are in lower case. */
-private static Map<String, String> parseHeaderOptions(String header) {
-Map<String, String> valuesByName = new LinkedHashMap<>();
+  /** The names are in lower case. */
+  private static Map<String, String> parseHeaderOptions(String header) {
+    Map<String, String> valuesByName = new LinkedHashMap<>();
     Matcher withOptions = HEADER_WITH_OPTIONS.matcher(header);
     if (withOptions.matches()) {
       for (String option : Splitter.on(',').split(withOptions.group("options"))) {
         List<String> parts =
             Splitter.on(':').limit(2).trimResults(CharMatcher.anyOf(" '\"")).splitToList(option);
-        if (parts.size() == 2) { valuesByName.put(parts.getFirst().toLowerCase(Locale.ROOT), parts.getLast()); } } } return valuesByName;
+        if (parts.size() == 2) {
+          valuesByName.put(parts.getFirst().toLowerCase(Locale.ROOT), parts.getLast());
+        }
+      }
+    }
+    return valuesByName;
   }
 
   private String toKey(SystemColumn column, String id) {
@@ -279,13 +291,20 @@ Map<String, String> valuesByName = new LinkedHashMap<>();
   private Function<Row, VertexId> mapEndpoint(SystemColumn endpoint) {
     return row -> {
       String key = toKey(endpoint, endpoint.column.readRequiredText(row));
-      String label = labelIndex.hasStoredVertices() ? findStoredLabel(endpoint, row, key) : labelIndex.findLabel(endpoint.idSpace, key);
+      String label =
+          labelIndex.hasStoredVertices()
+              ? findStoredLabel(endpoint, row, key)
+              : labelIndex.findLabel(endpoint.idSpace, key);
       if (label != null) {
         return Elements.createVertexId(label, key);
       } else if (options.vertexLabel() == null) {
-        throw endpoint.column.createRejection(row, "is in no vertex file; add that file, or --vertex-label");
-      } else if (!endpoint.idSpace.isEmpty() && labelIndex.isInNamedSpace(key, options.vertexLabel())) {
-        throw endpoint.column.createRejection(row, "is in no vertex file of its id space, and --vertex-label would make it a vertex of another one; add its vertex file");
+        throw endpoint.column.createRejection(
+            row, "is in no vertex file; add that file, or --vertex-label");
+      } else if (!endpoint.idSpace.isEmpty()
+          && labelIndex.isInNamedSpace(key, options.vertexLabel())) {
+        throw endpoint.column.createRejection(
+            row,
+            "is in no vertex file of its id space, and --vertex-label would make it a vertex of another one; add its vertex file");
       }
       return Elements.createVertexId(options.vertexLabel(), key);
     };
@@ -296,9 +315,12 @@ Map<String, String> valuesByName = new LinkedHashMap<>();
     String idSpace = options.prefixesIdSpaces() ? "" : endpoint.idSpace;
     String label = labelIndex.findStoredLabel(idSpace, key);
     if (label == null) {
-      throw endpoint.column.createRejection(row, idSpace.isEmpty()
-          ? "is not the key of exactly one stored vertex; add its vertex file, or --vertex-label"
-          : "is not the key of a stored vertex with the label %s; add the vertex files of that id space".formatted(quoteText(idSpace)));
+      throw endpoint.column.createRejection(
+          row,
+          idSpace.isEmpty()
+              ? "is not the key of exactly one stored vertex; add its vertex file, or --vertex-label"
+              : "is not the key of a stored vertex with the label %s; add the vertex files of that id space"
+                  .formatted(quoteText(idSpace)));
     }
     return label;
   }

@@ -1,15 +1,15 @@
 package io.raftgraph.bulk.layout;
 
-import io.raftgraph.bulk.input.InvalidRowException;
-import java.util.stream.Stream;
-import java.util.Optional;
 import io.raftgraph.bulk.column.Column;
+import io.raftgraph.bulk.input.InvalidRowException;
 import io.raftgraph.bulk.input.Row;
 import io.raftgraph.bulk.table.Table;
 import io.raftgraph.protocol.v1.VertexId;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,17 +55,21 @@ public record TableLayout(
   /** Returns the vertex whose key is the text of {@code column}, unless {@code row} is invalid. */
   public Optional<VertexId> findVertex(Row row, Column column) {
     try {
-      Stream<VertexId> vertices = switch (element) {
-        case VertexMapping vertex -> Stream.of(vertex.id.apply(row));
-        case EdgeMapping edge -> column.equals(edge.key) ? Stream.empty() : Stream.of(edge.source.apply(row), edge.target.apply(row));
-      };
+      Stream<VertexId> vertices =
+          switch (element) {
+            case VertexMapping vertex -> Stream.of(vertex.id.apply(row));
+            case EdgeMapping edge ->
+                column.equals(edge.key)
+                    ? Stream.empty()
+                    : Stream.of(edge.source.apply(row), edge.target.apply(row));
+          };
       return vertices.filter(vertex -> vertex.getKey().equals(column.readText(row))).findFirst();
     } catch (InvalidRowException _) {
       return Optional.empty();
     }
   }
 
-public TableLayout withProperties(List<Column> newProperties) {
+  public TableLayout withProperties(List<Column> newProperties) {
     return new TableLayout(table, element, identityColumns, labelColumn, newProperties);
   }
 }

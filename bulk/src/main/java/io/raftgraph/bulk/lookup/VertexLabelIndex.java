@@ -57,21 +57,27 @@ public final class VertexLabelIndex implements Closeable {
   /** Returns the label that the vertex files give to {@code id}, or null. */
   public @Nullable String findLabel(String idSpace, String id) {
     byte[] label = labels.findFirstValue(idSpace + SEPARATOR + id);
-    return label == null ? null : new String(label, UTF_8); }
+    return label == null ? null : new String(label, UTF_8);
+  }
 
   /**
-   * Returns the label of the only stored vertex with {@code key} that is in {@code idSpace}, or null.
-   * The cluster has no id spaces, so a vertex is in the empty one and in that of its label.
+   * Returns the label of the only stored vertex with {@code key} that is in {@code idSpace}, or
+   * null. The cluster has no id spaces, so a vertex is in the empty one and in that of its label.
    */
   public @Nullable String findStoredLabel(String idSpace, String key) {
-    List<String> matches = labels.streamValues(SEPARATOR + key).map(label -> new String(label, UTF_8))
-        .filter(label -> idSpace.isEmpty() || idSpace.equalsIgnoreCase(label)).toList();
+    List<String> matches =
+        labels
+            .streamValues(SEPARATOR + key)
+            .map(label -> new String(label, UTF_8))
+            .filter(label -> idSpace.isEmpty() || idSpace.equalsIgnoreCase(label))
+            .toList();
     return matches.size() == 1 ? matches.getFirst() : null;
   }
 
   /** Returns whether a vertex file has {@code id} with {@code label} in a named id space. */
   public boolean isInNamedSpace(String id, String label) {
-    return idSpaces.stream().anyMatch(space -> !space.isEmpty() && label.equals(findLabel(space, id)));
+    return idSpaces.stream()
+        .anyMatch(space -> !space.isEmpty() && label.equals(findLabel(space, id)));
   }
 
   public boolean hasRepeatedId() {

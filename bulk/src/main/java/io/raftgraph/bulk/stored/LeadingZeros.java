@@ -1,11 +1,10 @@
 package io.raftgraph.bulk.stored;
 
-import java.util.stream.IntStream;
-import java.util.Optional;
-import io.raftgraph.protocol.v1.VertexId;
 import com.google.common.base.CharMatcher;
+import io.raftgraph.protocol.v1.VertexId;
 import java.util.List;
-
+import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** Finds a numeric key that is stored only with another number of leading zeros. */
 public final class LeadingZeros {
@@ -22,14 +21,30 @@ public final class LeadingZeros {
 
   /** Checks only the first of {@code vertices}, whose keys are all digits. */
   public static Optional<Mismatch> findMismatch(List<VertexId> vertices, StoredGraph graph) {
-    List<VertexId> checked = vertices.stream().filter(vertex -> vertex.getKey().length() <= MAX_DIGIT_COUNT && StoredGraph.isValidLabel(vertex.getLabel())).limit(MAX_CHECKED_KEY_COUNT).toList();
-    List<Mismatch> candidates = graph.selectVertices(checked, vertex -> vertex, false).stream()
-        .flatMap(vertex -> {
-          String number = CharMatcher.is('0').trimLeadingFrom(vertex.getKey());
-          return IntStream.rangeClosed(number.isEmpty() ? 1 : 0, MAX_ZERO_COUNT).mapToObj(zeroCount -> new Mismatch(vertex, "0".repeat(zeroCount) + number));
-        })
-        .filter(candidate -> !candidate.storedKey.equals(candidate.vertex.getKey()))
-        .toList();
-    return graph.selectVertices(candidates, candidate -> candidate.vertex.toBuilder().setKey(candidate.storedKey).build(), true).stream().findFirst();
+    List<VertexId> checked =
+        vertices.stream()
+            .filter(
+                vertex ->
+                    vertex.getKey().length() <= MAX_DIGIT_COUNT
+                        && StoredGraph.isValidLabel(vertex.getLabel()))
+            .limit(MAX_CHECKED_KEY_COUNT)
+            .toList();
+    List<Mismatch> candidates =
+        graph.selectVertices(checked, vertex -> vertex, false).stream()
+            .flatMap(
+                vertex -> {
+                  String number = CharMatcher.is('0').trimLeadingFrom(vertex.getKey());
+                  return IntStream.rangeClosed(number.isEmpty() ? 1 : 0, MAX_ZERO_COUNT)
+                      .mapToObj(zeroCount -> new Mismatch(vertex, "0".repeat(zeroCount) + number));
+                })
+            .filter(candidate -> !candidate.storedKey.equals(candidate.vertex.getKey()))
+            .toList();
+    return graph
+        .selectVertices(
+            candidates,
+            candidate -> candidate.vertex.toBuilder().setKey(candidate.storedKey).build(),
+            true)
+        .stream()
+        .findFirst();
   }
 }

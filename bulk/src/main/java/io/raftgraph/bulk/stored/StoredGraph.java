@@ -1,6 +1,5 @@
 package io.raftgraph.bulk.stored;
 
-import java.util.stream.IntStream;
 import com.google.common.base.Utf8;
 import io.raftgraph.client.RaftGraphClient;
 import io.raftgraph.client.stream.ChangeConsumer;
@@ -27,6 +26,7 @@ import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The reads with which an import compares its files with the cluster's data. */
@@ -85,11 +85,18 @@ public final class StoredGraph {
 
   /** Returns the {@code items} whose vertex exists, or with a false {@code isStored} does not. */
   <T> List<T> selectVertices(List<T> items, Function<T, VertexId> toVertex, boolean isStored) {
-    List<GetResponse> responses = runConcurrently(items.stream().map(toVertex), vertex -> client.getAsync(GetRequest.newBuilder().setVertex(vertex).build())).toList();
-    return IntStream.range(0, items.size()).filter(index -> responses.get(index).getFound() == isStored).mapToObj(items::get).toList();
+    List<GetResponse> responses =
+        runConcurrently(
+                items.stream().map(toVertex),
+                vertex -> client.getAsync(GetRequest.newBuilder().setVertex(vertex).build()))
+            .toList();
+    return IntStream.range(0, items.size())
+        .filter(index -> responses.get(index).getFound() == isStored)
+        .mapToObj(items::get)
+        .toList();
   }
 
-private CompletableFuture<GetResponse> getEdge(PutEdge edge) {
+  private CompletableFuture<GetResponse> getEdge(PutEdge edge) {
     return client.getAsync(
         GetRequest.newBuilder()
             .setEdge(

@@ -25,13 +25,13 @@ public final class BackslashCheck implements RowFormat {
   private static final Pattern BACKSLASH_ESCAPE = Pattern.compile("\\\\[\\\\\"0bnrtZN\r\n]");
 
   private final CsvTable table;
-private final DumpEscapeCheck dumpEscapes;
+  private final DumpEscapeCheck dumpEscapes;
   private long firstPairLine;
   private boolean hasDoubledQuotingEvidence;
 
   private BackslashCheck(CsvTable table) {
     this.table = table;
-dumpEscapes = new DumpEscapeCheck(table);
+    dumpEscapes = new DumpEscapeCheck(table);
   }
 
   /** {@code table} must be valid in its dialect, whose quoting was detected. */
@@ -39,7 +39,7 @@ dumpEscapes = new DumpEscapeCheck(table);
     BackslashCheck check = new BackslashCheck(table);
     ParallelPass.mapFile(check, (rows, _) -> rows, rows -> rows.forEach(check::addEscape));
     check.dumpEscapes.requireNoEscapes();
-boolean isReadAsDoubled = table.dialect().quoting() == null;
+    boolean isReadAsDoubled = table.dialect().quoting() == null;
     if (check.firstPairLine > 0 && isReadAsDoubled != check.hasDoubledQuotingEvidence) {
       throw table
           .file()
@@ -63,7 +63,7 @@ boolean isReadAsDoubled = table.dialect().quoting() == null;
   @Override
   public List<Row> parseRows(TextChunk chunk) {
     dumpEscapes.examineChunk(chunk);
-String text = chunk.text();
+    String text = chunk.text();
     List<Row> escapes = new ArrayList<>();
     Matcher matcher = ESCAPE.matcher(text);
     table

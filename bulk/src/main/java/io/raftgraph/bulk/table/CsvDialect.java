@@ -38,8 +38,9 @@ public record CsvDialect(char delimiter, @Nullable Quoting quoting) {
     DOUBLED,
     BACKSLASH,
     NONE,
-/** No field is quoted, and a backslash escapes the next character. */
-ESCAPED }
+    /** No field is quoted, and a backslash escapes the next character. */
+    ESCAPED
+  }
 
   /** Valid UTF-8 never decodes to a field that starts with a low surrogate. */
   private static final char UNUSED_QUOTE = Character.MIN_LOW_SURROGATE;
@@ -78,10 +79,12 @@ ESCAPED }
     return 1;
   }
 
-/** Returns the offset after the last line end of {@code text} that is outside quotes, or 0. */
+  /** Returns the offset after the last line end of {@code text} that is outside quotes, or 0. */
   int findLastRecordEnd(String text) {
-    if (quoting == Quoting.ESCAPED) { return EscapedFields.findLastRecordEnd(text); }
-int recordEnd = 0;
+    if (quoting == Quoting.ESCAPED) {
+      return EscapedFields.findLastRecordEnd(text);
+    }
+    int recordEnd = 0;
     int offset = 0;
     for (int quote = findOpeningQuote(text, 0);
         quote >= 0;

@@ -32,8 +32,9 @@ public record CsvTable(
     List<String> headers,
     int maxFieldCount)
     implements Table {
-  private static final Pattern SQL_CLIENT_LINE = Pattern.compile("-{3,}|\\(\\d+ rows?( affected)?\\)");
-private static final Pattern LINE_NUMBER = Pattern.compile("(?<=line )\\d+");
+  private static final Pattern SQL_CLIENT_LINE =
+      Pattern.compile("-{3,}|\\(\\d+ rows?( affected)?\\)");
+  private static final Pattern LINE_NUMBER = Pattern.compile("(?<=line )\\d+");
 
   /** The file is invalid with doubled quotes, and has a backslash before a quote. */
   public static final class BackslashQuoteException extends RuntimeException {
@@ -48,9 +49,11 @@ private static final Pattern LINE_NUMBER = Pattern.compile("(?<=line )\\d+");
     }
   }
 
-  public boolean hasHeader() { return headerLineCount > 0; }
+  public boolean hasHeader() {
+    return headerLineCount > 0;
+  }
 
-@Override
+  @Override
   public ChunkReader openChunks(BufferedInputStream content) throws IOException {
     // A title need not be valid CSV, so it is skipped by lines.
     int lineCount = skippedLineCount + headerLineCount;
@@ -65,10 +68,13 @@ private static final Pattern LINE_NUMBER = Pattern.compile("(?<=line )\\d+");
     long lineOffset = chunk.firstLine() - 1;
     List<Row> rows = new ArrayList<>();
     if (dialect.quoting() == CsvDialect.Quoting.ESCAPED) {
-      EscapedFields.splitRecords(chunk.text(), dialect.delimiter(), (lineIndex, fields) -> addRow(chunk.firstLine() + lineIndex, fields, rows));
+      EscapedFields.splitRecords(
+          chunk.text(),
+          dialect.delimiter(),
+          (lineIndex, fields) -> addRow(chunk.firstLine() + lineIndex, fields, rows));
       return rows;
     }
-if (dialect.quoting() == CsvDialect.Quoting.NONE || chunk.text().indexOf('"') < 0) {
+    if (dialect.quoting() == CsvDialect.Quoting.NONE || chunk.text().indexOf('"') < 0) {
       UnquotedFields.splitLines(
           chunk.text(),
           dialect.delimiter(),
@@ -122,15 +128,15 @@ if (dialect.quoting() == CsvDialect.Quoting.NONE || chunk.text().indexOf('"') < 
       return "the header has " + headers.size() + " fields, but the row has " + fields.size();
     }
     String first = fields.getFirst();
-    if ((first.startsWith("-") || first.startsWith("(")) && SQL_CLIENT_LINE.matcher(String.join("", fields)).matches()) {
+    if ((first.startsWith("-") || first.startsWith("("))
+        && SQL_CLIENT_LINE.matcher(String.join("", fields)).matches()) {
       return "the row is the ruler or the row count that an SQL client prints";
     }
     if (first.startsWith(InputFile.BYTE_ORDER_MARK)) {
       return "the row starts with a byte order mark, as the header of a concatenated file does";
     }
     boolean repeatsHeader =
-        first.equals(headers.getFirst())
-            && fields.subList(0, headers.size()).equals(headers);
+        first.equals(headers.getFirst()) && fields.subList(0, headers.size()).equals(headers);
     return repeatsHeader ? "the row repeats the header" : null;
   }
 

@@ -3,15 +3,19 @@ package io.raftgraph.bulk.table;
 import java.util.ArrayList;
 import java.util.List;
 
-
-/** The text format of PostgreSQL's {@code COPY} and MySQL's {@code INTO OUTFILE}, which has no quotes. */
+/**
+ * The text format of PostgreSQL's {@code COPY} and MySQL's {@code INTO OUTFILE}, which has no
+ * quotes.
+ */
 final class EscapedFields {
   private static final String ESCAPE_LETTERS = "0bfnrtvZ";
   private static final String ESCAPED_CHARACTERS = "\0\b\f\n\r\t\u000B\u001A";
 
   private EscapedFields() {}
 
-  /** Passes each record of {@code text} to {@code consumer}. The null {@code \N} is an empty field. */
+  /**
+   * Passes each record of {@code text} to {@code consumer}. The null {@code \N} is an empty field.
+   */
   static void splitRecords(String text, char delimiter, UnquotedFields.LineConsumer consumer) {
     List<String> fields = new ArrayList<>();
     int firstLineIndex = 0;

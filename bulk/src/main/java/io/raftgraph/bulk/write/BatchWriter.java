@@ -1,9 +1,9 @@
 package io.raftgraph.bulk.write;
 
-import io.raftgraph.bulk.BulkException;
-import io.raftgraph.bulk.HistoryCheck;
 import com.google.common.collect.Lists;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.raftgraph.bulk.BulkException;
+import io.raftgraph.bulk.HistoryCheck;
 import io.raftgraph.bulk.conversion.ConversionPipeline;
 import io.raftgraph.bulk.conversion.ConvertedRow;
 import io.raftgraph.bulk.conversion.ConvertedRow.Accepted;
@@ -41,7 +41,7 @@ final class BatchWriter {
 
   private final RaftGraphClient client;
   private final HistoryCheck history;
-private final ImportTotals totals;
+  private final ImportTotals totals;
   private final RejectsFile rejects;
   private final byte[] requestHeader;
   private final SendWindow window;
@@ -54,7 +54,9 @@ private final ImportTotals totals;
   private long inFlightBytes;
 
   private record SentBatch(
-      RowBatch rows, HistoryCheck history, CompletableFuture<ImportTotals> outcomes,
+      RowBatch rows,
+      HistoryCheck history,
+      CompletableFuture<ImportTotals> outcomes,
       long sendTimeNs,
       AtomicLong latencyNs)
       implements ResponseHandler {
@@ -64,8 +66,8 @@ private final ImportTotals totals;
       try {
         ImportTotals counts = new ImportTotals();
         WriteResponse response = WriteResponse.parser().parseFrom(bytes, offset, length);
-history.checkResponse(response);
-for (MutationResult result : response.getResultsList()) {
+        history.checkResponse(response);
+        for (MutationResult result : response.getResultsList()) {
           counts.addOutcome(result.getOutcome());
         }
         outcomes.complete(counts);
@@ -81,14 +83,18 @@ for (MutationResult result : response.getResultsList()) {
   }
 
   BatchWriter(
-      RaftGraphClient client, WriteRequest writerFields, HistoryCheck history, ImportTotals totals, RejectsFile rejects) {
+      RaftGraphClient client,
+      WriteRequest writerFields,
+      HistoryCheck history,
+      ImportTotals totals,
+      RejectsFile rejects) {
     requestHeader =
         ConversionPipeline.REQUEST_OPTIONS.toBuilder()
             .mergeFrom(writerFields)
             .build()
             .toByteArray();
     this.client = client;
-this.history = history;
+    this.history = history;
     this.totals = totals;
     this.rejects = rejects;
     unsentBatches = new RowBatch[client.getTopology().getShardCount()];
@@ -177,7 +183,8 @@ this.history = history;
 
   private SentBatch sendRequest(RowBatch rows) {
     SentBatch sent =
-        new SentBatch(rows, history, new CompletableFuture<>(), System.nanoTime(), new AtomicLong());
+        new SentBatch(
+            rows, history, new CompletableFuture<>(), System.nanoTime(), new AtomicLong());
     sentBatches.add(sent);
     inFlightBytes += rows.getRequest().size();
     client.sendEncoded(CallType.WRITE, rows.getVertexHash(), rows.getRequest(), sent);
@@ -191,7 +198,8 @@ this.history = history;
       totals.addCounts(sent.outcomes.join());
       window.recordResponse(sent.rows.getRequest().size(), sent.latencyNs.get());
     } catch (CompletionException e) {
-      if (!(e.getCause() instanceof RaftGraphException error)) { throw e.getCause() instanceof BulkException cause ? cause : e;
+      if (!(e.getCause() instanceof RaftGraphException error)) {
+        throw e.getCause() instanceof BulkException cause ? cause : e;
       }
       if (error.getCode() != ErrorCode.LIMIT_EXCEEDED
           && error.getCode() != ErrorCode.INVALID_ARGUMENT) {

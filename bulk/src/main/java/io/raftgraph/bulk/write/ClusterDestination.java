@@ -38,7 +38,9 @@ public final class ClusterDestination implements ImportDestination {
     this.progress = progress;
     this.totals = totals;
     this.rejects = rejects;
-    writer = new BatchWriter(client, progress.createWriterFields(), progress.getHistoryCheck(), totals, rejects);
+    writer =
+        new BatchWriter(
+            client, progress.createWriterFields(), progress.getHistoryCheck(), totals, rejects);
     rateLimiter = rowsPerSecond == null ? null : RateLimiter.create(rowsPerSecond);
     // Replaces the progress of an earlier run, whose rejects file this run may truncate.
     progress.saveProgress(totals, rejects.syncContent());

@@ -1,6 +1,5 @@
 package io.raftgraph.bulk.write;
 
-import io.raftgraph.bulk.HistoryCheck;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -9,6 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import io.raftgraph.bulk.BulkException;
+import io.raftgraph.bulk.HistoryCheck;
 import io.raftgraph.bulk.input.InputFile;
 import io.raftgraph.bulk.layout.ColumnMapping;
 import io.raftgraph.bulk.lookup.DerivedKeys;
@@ -43,7 +43,9 @@ public final class ProgressFile {
       String fingerprint,
       ImportTotals totals,
       long rejectsBytes,
-      long writerEpoch, long recoveryPlanId, @Nullable String batch,
+      long writerEpoch,
+      long recoveryPlanId,
+      @Nullable String batch,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String equalValues) {
     public String resolveBatch() {
       return Objects.requireNonNullElse(batch, DerivedKeys.LEGACY_BATCH);
@@ -60,8 +62,8 @@ public final class ProgressFile {
   private final boolean mayMixExportsAndTables;
   private final long writerEpoch;
 
-/** Not part of {@link #fingerprint} either, for the same reason. */
-private final HistoryCheck history;
+  /** Not part of {@link #fingerprint} either, for the same reason. */
+  private final HistoryCheck history;
 
   private boolean hasWarned;
 
@@ -76,7 +78,7 @@ private final HistoryCheck history;
     this.path = PrivateFiles.resolveLinks(path);
     this.errorOutput = errorOutput;
     batch = options.batch();
-history = new HistoryCheck(routing.getClusterMap(), "run the import without --resume");
+    history = new HistoryCheck(routing.getClusterMap(), "run the import without --resume");
     StringBuilder identity =
         new StringBuilder()
             .append(routing.getClusterMap().getHistoryId())
@@ -104,9 +106,11 @@ history = new HistoryCheck(routing.getClusterMap(), "run the import without --re
         .build();
   }
 
-  HistoryCheck getHistoryCheck() { return history; }
+  HistoryCheck getHistoryCheck() {
+    return history;
+  }
 
-/** Returns 0 unless the file holds the progress of this import. */
+  /** Returns 0 unless the file holds the progress of this import. */
   private long readSavedEpoch() {
     try {
       JsonNode saved = JsonLinesTable.MAPPER.readTree(Files.readAllBytes(path));
@@ -148,8 +152,10 @@ history = new HistoryCheck(routing.getClusterMap(), "run the import without --re
           path
               + " belongs to other files, other options, another cluster or another release; run the import without --resume");
     }
-    if (saved.recoveryPlanId != HistoryCheck.getPlanId(history.map())) { throw history.createError(); }
-batch = saved.resolveBatch();
+    if (saved.recoveryPlanId != HistoryCheck.getPlanId(history.map())) {
+      throw history.createError();
+    }
+    batch = saved.resolveBatch();
     errorOutput.println("Resuming after " + saved.totals.getRowCount() + " rows.");
     return Optional.of(saved);
   }
@@ -166,7 +172,8 @@ batch = saved.resolveBatch();
                   fingerprint,
                   totals,
                   rejectsBytes,
-                  writerEpoch, HistoryCheck.getPlanId(history.map()),
+                  writerEpoch,
+                  HistoryCheck.getPlanId(history.map()),
                   Objects.requireNonNullElse(batch, DerivedKeys.DEFAULT_BATCH),
                   null)));
 

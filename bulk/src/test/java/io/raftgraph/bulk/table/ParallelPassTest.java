@@ -127,7 +127,9 @@ class ParallelPassTest {
     return new CsvTable(
         new InputFile(path),
         new CsvDialect(delimiter, CsvDialect.Quoting.DOUBLED),
-        0, 1, List.of("id", "note"),
+        0,
+        1,
+        List.of("id", "note"),
         2);
   }
 }

@@ -157,9 +157,10 @@ public final class ImportCommand implements Callable<Integer> {
             .getFingerprintsByLabel()
             .forEach(new BatchRecorder(client, graph.getEdgeSearch(), mapping.batch)::recordBatch);
         if (mapping.batch == null && !analysis.getFingerprintsByLabel().isEmpty()) {
-          errorOutput.println("note: each row without a key becomes its own edge with a derived key. For links that requests name without a key, use --empty-key.");
+          errorOutput.println(
+              "note: each row without a key becomes its own edge with a derived key. For links that requests name without a key, use --empty-key.");
         }
-policies.applyPolicies(client, errorOutput);
+        policies.applyPolicies(client, errorOutput);
       }
       ImportReport report = new ImportReport(output, sources);
       report.printTypes();

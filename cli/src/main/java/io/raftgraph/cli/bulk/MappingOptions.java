@@ -54,7 +54,10 @@ final class MappingOptions {
       description = "The key column. Default for edges: derived from the row's values.")
   @Nullable String keyColumn;
 
-  @Option(names = "--empty-key", description = "Gives edges without a key column the empty key, as a put without a key does, so there is one per source, label and target.")
+  @Option(
+      names = "--empty-key",
+      description =
+          "Gives edges without a key column the empty key, as a put without a key does, so there is one per source, label and target.")
   boolean usesEmptyKey;
 
   @Option(
@@ -177,8 +180,9 @@ final class MappingOptions {
       return "--key needs --edges or --vertices, and --vertex-label needs FILE...";
     } else if (decimalSeparator != null && decimalSeparator != '.' && decimalSeparator != ',') {
       return "--decimal-separator must be '.' or ','";
-    } else if (usesEmptyKey && (keyColumn != null || batch != null)) { return "--empty-key excludes --key and --batch";
-} else if (batch != null && keyColumn != null) {
+    } else if (usesEmptyKey && (keyColumn != null || batch != null)) {
+      return "--empty-key excludes --key and --batch";
+    } else if (batch != null && keyColumn != null) {
       return "--batch applies only to edges without --key";
     } else if (batch != null
         && (batch.isBlank() || batch.getBytes(UTF_8).length > Limits.MAX_LABEL_BYTES)) {
@@ -220,6 +224,7 @@ final class MappingOptions {
         dateOrder,
         batch,
         verbatimColumns,
-        primaryLabels, usesEmptyKey);
+        primaryLabels,
+        usesEmptyKey);
   }
 }

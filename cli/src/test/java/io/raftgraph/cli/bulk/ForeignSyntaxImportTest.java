@@ -1,7 +1,5 @@
 package io.raftgraph.cli.bulk;
 
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raftgraph.protocol.v1.PutEdge;
@@ -10,6 +8,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,7 +19,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Files in the syntax of other programs are read as their author meant them, or refused. */
 class ForeignSyntaxImportTest {
   private static final String VERTEX_OPTIONS = "--label account --key id --vertices";
-  private static final String EDGE_OPTIONS = "--label used --source account:from --target device:to --edges";
+  private static final String EDGE_OPTIONS =
+      "--label used --source account:from --target device:to --edges";
   private static final String GRAPH_OPTIONS = "--vertex-label account";
 
   @TempDir Path directory;
@@ -30,8 +31,11 @@ class ForeignSyntaxImportTest {
     runImport(VERTEX_OPTIONS, dump.replace("\"", "")).assertRefusal(":2: ", "--quoting escaped");
 
     DryRun run = runImport("--quoting escaped " + VERTEX_OPTIONS, dump);
-    assertThat(run.getVertices()).extracting(put -> put.getVertex().getKey()).containsExactly("CORP\\m", "\"q");
-    assertThat(run.getVertexProperties()).containsExactly(Map.of("note", "a\nb\nc\td"), Map.of("note", "\\N"));
+    assertThat(run.getVertices())
+        .extracting(put -> put.getVertex().getKey())
+        .containsExactly("CORP\\m", "\"q");
+    assertThat(run.getVertexProperties())
+        .containsExactly(Map.of("note", "a\nb\nc\td"), Map.of("note", "\\N"));
     assertThat(run.exitCode()).isZero();
   }
 
@@ -39,20 +43,29 @@ class ForeignSyntaxImportTest {
   void escapedLineBreakDoesNotEndAChunk() throws IOException {
     String dump = "id\tnote\n" + ("a\t" + "line\\\n".repeat(100) + "end\n").repeat(900);
 
-    assertThat(runImport("--quoting escaped " + VERTEX_OPTIONS, dump).getVertexProperties()).hasSize(900).containsOnly(Map.of("note", "line\n".repeat(100) + "end"));
+    assertThat(runImport("--quoting escaped " + VERTEX_OPTIONS, dump).getVertexProperties())
+        .hasSize(900)
+        .containsOnly(Map.of("note", "line\n".repeat(100) + "end"));
   }
 
   @Test
   void backslashThatNoDumpWritesShowsThatBackslashesAreText() throws IOException {
-    assertThat(runImport(VERTEX_OPTIONS, "id,path\na,C:\\temp\nb,C:\\Windows\nc,\\N\n").getVertexProperties()).containsExactly(Map.of("path", "C:\\temp"), Map.of("path", "C:\\Windows"), Map.of());
+    assertThat(
+            runImport(VERTEX_OPTIONS, "id,path\na,C:\\temp\nb,C:\\Windows\nc,\\N\n")
+                .getVertexProperties())
+        .containsExactly(Map.of("path", "C:\\temp"), Map.of("path", "C:\\Windows"), Map.of());
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"'+4930123456", "'00789", "'-aB", "=\"00789\""})
   void textThatIsWrappedForASpreadsheetIsRefused(String text) throws IOException {
     runImport(VERTEX_OPTIONS, "id\n" + text).assertRefusal("spreadsheet", "--verbatim");
-    runImport(VERTEX_OPTIONS, "id,code\na," + text).assertRefusal("spreadsheet", "--type code:string");
-    assertThat(runImport("--type code:string " + VERTEX_OPTIONS, "id,code\n't Hooft," + text).getVertexProperties()).containsExactly(Map.of("code", text));
+    runImport(VERTEX_OPTIONS, "id,code\na," + text)
+        .assertRefusal("spreadsheet", "--type code:string");
+    assertThat(
+            runImport("--type code:string " + VERTEX_OPTIONS, "id,code\n't Hooft," + text)
+                .getVertexProperties())
+        .containsExactly(Map.of("code", text));
   }
 
   @ParameterizedTest
@@ -63,7 +76,10 @@ class ForeignSyntaxImportTest {
 
   @Test
   void roundedKeysThatOutnumberIntactOnesAreRefused() throws IOException {
-    String keys = IntStream.range(0, 30).mapToObj(index -> "\n90001234567" + (1000 + index) + (index < 10 ? "1" : "0")).collect(Collectors.joining());
+    String keys =
+        IntStream.range(0, 30)
+            .mapToObj(index -> "\n90001234567" + (1000 + index) + (index < 10 ? "1" : "0"))
+            .collect(Collectors.joining());
 
     runImport(VERTEX_OPTIONS, "id" + keys).assertRefusal("rounded");
   }
@@ -74,17 +90,23 @@ class ForeignSyntaxImportTest {
     assertThat(runImport(VERTEX_OPTIONS, "id\nab1234\nxx1234\nq81z00").getVertices()).hasSize(3);
   }
 
-@Test
+  @Test
   void bracketedTextInAStringArrayNeedsAType() throws IOException {
     String content = ":ID,tags:string[]\na,\"[\"\"vip\"\", \"\"new\"\"]\"\n";
     runImport(GRAPH_OPTIONS, content).assertRefusal("--type tags:list");
-    assertThat(runImport("--type tags:list", content).getVertexProperties()).containsExactly(Map.of("tags", List.of("vip", "new")));
-    assertThat(runImport("--type tags:string[]", ":ID,tags:string[]\na,[::1]").getVertexProperties()).containsExactly(Map.of("tags", List.of("[::1]")));
+    assertThat(runImport("--type tags:list", content).getVertexProperties())
+        .containsExactly(Map.of("tags", List.of("vip", "new")));
+    assertThat(
+            runImport("--type tags:string[]", ":ID,tags:string[]\na,[::1]").getVertexProperties())
+        .containsExactly(Map.of("tags", List.of("[::1]")));
   }
 
   @Test
   void neo4jIdTypeIsAppliedAndAnUnknownOptionIsRefused() throws IOException {
-    assertThat(runImport(GRAPH_OPTIONS, "\"number:ID(S){label:A, ID-Type:'long'}\"\n9\n").getVertexProperties()).containsExactly(Map.of("number", 9L));
+    assertThat(
+            runImport(GRAPH_OPTIONS, "\"number:ID(S){label:A, ID-Type:'long'}\"\n9\n")
+                .getVertexProperties())
+        .containsExactly(Map.of("number", 9L));
     runImport(GRAPH_OPTIONS, "number:ID{idType:long}\n9\n").assertRefusal("idtype");
   }
 
@@ -96,9 +118,12 @@ class ForeignSyntaxImportTest {
 
   @Test
   void vertexLabelDoesNotLinkAVertexOfAnotherIdSpace() throws IOException {
-    DryRun run = DryRun.runImport("--vertex-label Customer",
-        Files.writeString(directory.resolve("nodes.csv"), ":ID(Customer)\n2\n3\n"),
-        Files.writeString(directory.resolve("edges.csv"), ":START_ID(Customer),:END_ID(Merchant)\n2,3\n"));
+    DryRun run =
+        DryRun.runImport(
+            "--vertex-label Customer",
+            Files.writeString(directory.resolve("nodes.csv"), ":ID(Customer)\n2\n3\n"),
+            Files.writeString(
+                directory.resolve("edges.csv"), ":START_ID(Customer),:END_ID(Merchant)\n2,3\n"));
 
     assertThat(run.getEdges()).isEmpty();
     assertThat(run.errorOutput()).contains("no vertex file of its id space");
@@ -106,26 +131,36 @@ class ForeignSyntaxImportTest {
 
   @Test
   void columnThatLooksLikeTheKeyOrTimestampIsReported() throws IOException {
-    runImport(EDGE_OPTIONS, "from,to,timestamp_ms\na,b,5").assertRefusal("--timestamp timestamp_ms");
+    runImport(EDGE_OPTIONS, "from,to,timestamp_ms\na,b,5")
+        .assertRefusal("--timestamp timestamp_ms");
     runImport(EDGE_OPTIONS, "from,to,key\na,b,5").assertRefusal("--key key");
-    assertThat(runImport(EDGE_OPTIONS, "from,to,seen\na,b,2026-01-31").errorOutput()).contains("warning: ", "--timestamp seen");
+    assertThat(runImport(EDGE_OPTIONS, "from,to,seen\na,b,2026-01-31").errorOutput())
+        .contains("warning: ", "--timestamp seen");
     assertThat(runImport(VERTEX_OPTIONS, "id,key\na,b").errorOutput()).contains("Cypher hides");
   }
 
   @Test
   void emptyKeyOptionGivesLinksTheKeyOfAPut() throws IOException {
-    assertThat(runImport("--empty-key " + EDGE_OPTIONS, "from,to\na,b\na,b").getEdges()).extracting(PutEdge::getKey).containsExactly("", "");
+    assertThat(runImport("--empty-key " + EDGE_OPTIONS, "from,to\na,b\na,b").getEdges())
+        .extracting(PutEdge::getKey)
+        .containsExactly("", "");
   }
 
   @ParameterizedTest
   @CsvSource({"ns,1799999999000", "us,1799999999", "s,20270110", "ms,20270110093000"})
   void timestampInAnotherUnitIsRefused(String unit, String time) throws IOException {
-    runImport("--timestamp time --timestamp-unit " + unit + " " + EDGE_OPTIONS, "from,to,time\na,b," + time).assertRefusal("--allow-small-timestamps");
+    runImport(
+            "--timestamp time --timestamp-unit " + unit + " " + EDGE_OPTIONS,
+            "from,to,time\na,b," + time)
+        .assertRefusal("--allow-small-timestamps");
   }
 
   @Test
   void valuesThatWouldChangeAreRejected() throws IOException {
-    DryRun run = runImport(GRAPH_OPTIONS, ":ID,card:long,seen:datetime{timezone:Europe/Berlin}\na,4.00012E+15,\nb,,2024-01-31-10:30\nc,1e+05,\n");
+    DryRun run =
+        runImport(
+            GRAPH_OPTIONS,
+            ":ID,card:long,seen:datetime{timezone:Europe/Berlin}\na,4.00012E+15,\nb,,2024-01-31-10:30\nc,1e+05,\n");
 
     assertThat(run.getVertexProperties()).containsExactly(Map.of("card", 100_000L));
   }

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class ProgressFileTest {
   @TempDir Path directory;
-private final RoutingResponse.Builder routing = RoutingResponse.newBuilder();
+  private final RoutingResponse.Builder routing = RoutingResponse.newBuilder();
 
   @Test
   void supersededRunNeitherReplacesNorDeletesTheFile() throws IOException {
@@ -38,13 +38,14 @@ private final RoutingResponse.Builder routing = RoutingResponse.newBuilder();
     ProgressFile earlierRun = startRun(null);
     routing.getClusterMapBuilder().addRecoveryPlansBuilder().setId(7);
 
-    assertThatThrownBy(createProgressFile(null)::loadProgress).hasMessageContainingAll("force-leader", "without --resume");
+    assertThatThrownBy(createProgressFile(null)::loadProgress)
+        .hasMessageContainingAll("force-leader", "without --resume");
     startRun(null);
     assertThat(createProgressFile(null).loadProgress()).isPresent();
     assertThatThrownBy(earlierRun::deleteFile).hasMessageStartingWith("FENCED");
   }
 
-@Test
+  @Test
   void resumeKeepsTheSavedBatch() throws IOException {
     startRun("monday");
 
@@ -110,6 +111,4 @@ private final RoutingResponse.Builder routing = RoutingResponse.newBuilder();
         routing.build(),
         new PrintWriter(Writer.nullWriter()));
   }
-
-
 }

@@ -130,6 +130,28 @@ class PolicyImportIT {
     assertThat(cluster.getClient().get(ANN).getFound()).isFalse();
   }
 
+  @Test
+  void schemaDecidesTheSpellingAndTheSyntaxOfAColumn() throws IOException {
+    cluster
+        .getClient()
+        .applySchema(
+            Schema.newBuilder()
+                .putVertices(
+                    "account",
+                    VertexSchema.newBuilder()
+                        .putProperties("riskScore", "double")
+                        .putProperties("postCode", "string")
+                        .putProperties("tags", "list<string>")
+                        .build())
+                .build());
+
+    importVertices("ID,riskScore,POSTCODE\nann,95,20095").requireSuccess();
+
+    assertThat(readProperties()).isEqualTo(Map.of("riskScore", 95.0, "postCode", "20095"));
+    assertRefused(importVertices("id,tags\nann,['vip']"), "--type tags:list");
+    assertRefused(importText(":ID;:LABEL;riskScore\nann;account;12.000"), "--decimal-separator");
+  }
+
   private Map<String, Object> readProperties() {
     return Elements.toMap(cluster.getClient().get(ANN).getPropertiesList());
   }

@@ -258,22 +258,20 @@ class StoredDataImportIT {
   }
 
   @Test
-  
   void keyThatHasLostItsLeadingZerosIsRefused() throws IOException {
     importEdges("debited", "id,from,to\n1,ann,00123", "--key=id").requireSuccess();
     assertRefused(importEdges("debited", "id,from,to\n1,ann,123", "--key=id"), "--verbatim");
   }
 
   @Test
-  
-  @ExpectedFailure("An import does not detect fewer than five rounded keys beside intact ones that are no card numbers")
-void roundedKeysBesideIntactOnesAreRefused() throws IOException {
+  @ExpectedFailure(
+      "An import does not detect fewer than five rounded keys beside intact ones that are no card numbers")
+  void roundedKeysBesideIntactOnesAreRefused() throws IOException {
     String content = "from,to\nann,9000123456789011\nann,9000123456789020\nann,9000123456789030";
     assertRefused(importEdges("credited", content), "rounded");
   }
 
   @Test
-  
   void keyWithAShortMaskIsRefused() throws IOException {
     assertRefused(importEdges("swiped", "from,to\nann,xx1234\nbob,xx1234"), "masked");
   }
@@ -283,10 +281,13 @@ void roundedKeysBesideIntactOnesAreRefused() throws IOException {
     runImport(":ID(Payer)\np1\np2", List.of()).requireSuccess();
     runImport(":ID(Payee)\np1", List.of()).requireSuccess();
 
-    CommandResult result = runImport(":START_ID(Payer),:END_ID(Payee),:TYPE\np1,p1,settled\np1,p2,settled", List.of());
+    CommandResult result =
+        runImport(":START_ID(Payer),:END_ID(Payee),:TYPE\np1,p1,settled\np1,p2,settled", List.of());
 
     assertThat(result.errorOutput()).contains("with the label \"Payee\"");
-    assertThat(readEdges(Elements.createVertexId("Payer", "p1"), "settled")).extracting(Edge::getTarget).containsExactly(Elements.createVertexId("Payee", "p1"));
+    assertThat(readEdges(Elements.createVertexId("Payer", "p1"), "settled"))
+        .extracting(Edge::getTarget)
+        .containsExactly(Elements.createVertexId("Payee", "p1"));
   }
 
   @Test
@@ -295,10 +296,11 @@ void roundedKeysBesideIntactOnesAreRefused() throws IOException {
     importEdges("rated", "ID,from,to,riskScore\n1,ann,bob,95", "--key=id").requireSuccess();
     importEdges("rated", "id,from,to,ZIP\n1,ann,bob,b", "--key=id").requireSuccess();
 
-    assertThat(Elements.toMap(readEdges(ANN, "rated").getFirst().getPropertiesList())).isEqualTo(Map.of("riskScore", 95L, "zip", "b"));
+    assertThat(Elements.toMap(readEdges(ANN, "rated").getFirst().getPropertiesList()))
+        .isEqualTo(Map.of("riskScore", 95L, "zip", "b"));
   }
 
-@Test
+  @Test
   void typeOfAVertexLabelOutsideTheSampleIsChecked() throws IOException {
     runImport("~id,~label,mcc:Int\nk0,kiosk,5411", List.of()).requireSuccess();
     // With "kiosk", the sample has the label but not its column.
