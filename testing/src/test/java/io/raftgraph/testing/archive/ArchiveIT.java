@@ -387,7 +387,7 @@ class ArchiveIT {
       Stream.of(foreign, running, abandoned).forEach(upload -> upload.writeBytes(new byte[1]));
       second.prepareWrites();
       running.commit();
-      second.discardEarlierUploads();
+      second.discardEarlierUploads(ArchiveFormat::isSnapshotKey);
       foreign.commit();
       assertThatThrownBy(abandoned::commit).isInstanceOf(UncheckedIOException.class);
     }

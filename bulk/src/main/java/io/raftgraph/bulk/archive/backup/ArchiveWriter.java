@@ -135,7 +135,7 @@ final class ArchiveWriter {
     recordIncrement(chain, increment);
     if (increment.getNumber() > 0) {
       // Any other writer of this chain stops at this increment.
-      store.discardEarlierUploads();
+      store.discardEarlierUploads(ArchiveFormat::isSnapshotKey);
     }
   }
 

@@ -2,6 +2,7 @@ package io.raftgraph.bulk.archive.store;
 
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,10 +46,10 @@ public interface ObjectStore extends AutoCloseable {
   void prepareWrites();
 
   /**
-   * Discards the uploads that were unfinished at {@link #prepareWrites}, unless that has done so.
-   * Call it only once no other writer can be using them.
+   * Discards the uploads of own keys that were unfinished at {@link #prepareWrites}, unless that
+   * has done so. Call it only once no other writer can be using them.
    */
-  default void discardEarlierUploads() {}
+  default void discardEarlierUploads(Predicate<String> isOwnKey) {}
 
   /** Returns the store's path or URL, for messages. */
   String getLocation();

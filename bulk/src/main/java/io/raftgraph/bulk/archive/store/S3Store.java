@@ -2,7 +2,6 @@ package io.raftgraph.bulk.archive.store;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.raftgraph.bulk.BulkException;
-import io.raftgraph.bulk.archive.ArchiveFormat;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -320,7 +320,6 @@ public final class S3Store implements ObjectStore {
     }
   }
 
-  /** A prefix may be the bucket's root, where other programs have uploads. */
   @Override
   public void prepareWrites() {
     callServer(
@@ -331,17 +330,18 @@ public final class S3Store implements ObjectStore {
                     .uploads()
                     .stream()
                     .toList())
-        .stream()
-        .filter(upload -> ArchiveFormat.isSnapshotKey(upload.key().substring(prefix.length())))
         .forEach(upload -> earlierUploads.put(upload.uploadId(), upload.key()));
   }
 
   /** The parts of an unfinished upload would keep erased data. */
   @Override
-  public void discardEarlierUploads() {
+  public void discardEarlierUploads(Predicate<String> isOwnKey) {
     earlierUploads.forEach(
         (uploadId, fullKey) -> {
-          abortUpload(fullKey, uploadId);
+          // The prefix may be the bucket's root, where other programs have uploads.
+          if (isOwnKey.test(fullKey.substring(prefix.length()))) {
+            abortUpload(fullKey, uploadId);
+          }
           earlierUploads.remove(uploadId);
         });
   }
