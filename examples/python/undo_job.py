@@ -56,7 +56,7 @@ def list_mutations(principal: str) -> list[Json]:
             print(f"skipped, because of an erasure or another writer: {element}", file=sys.stderr)
         elif mutation := invert_changes(changes[0], changes[-1]):
             mutations.append(mutation)
-    return sorted(mutations, key=lambda mutation: MUTATION_ORDER.index(*mutation))
+    return sorted(mutations, key=lambda mutation: MUTATION_ORDER.index(next(iter(mutation))))
 
 
 if len(sys.argv) != 2:
