@@ -76,7 +76,7 @@ public final class GraphWriter {
     Vertex existing = key == null ? null : reader.findVertex(id);
     checkVertex(id, existing);
     if (existing != null) {
-      throw createDuplicateError("node", label, id.key());
+      throw createDuplicateError("node", label);
     }
     if (buffer.isDeleted(id)) {
       if (requireNonNull(buffer.vertices.get(id)).storedVersion != 0) {
@@ -116,7 +116,7 @@ public final class GraphWriter {
         key == null || key.equals(freeKey) ? null : reader.findEdges(List.of(id)).get(id);
     checkEdge(id, existing);
     if (existing != null) {
-      throw createDuplicateError("relationship between these nodes", label, id.key());
+      throw createDuplicateError("relationship between these nodes", label);
     }
     if (buffer.edges.containsKey(id)) {
       graph.incarnations().endIncarnation(id);
@@ -347,20 +347,16 @@ public final class GraphWriter {
   }
 
   private long estimateBytes(String key, Map<String, Object> properties) {
-    return key.length()
-        + budget.estimateBytes(properties)
-        + properties.keySet().stream().mapToLong(String::length).sum();
+    return key.length() + budget.estimateBytes(properties);
   }
 
-  private static CypherException createDuplicateError(String element, String label, String key) {
+  private static CypherException createDuplicateError(String element, String label) {
     return new CypherException(
         ErrorKind.CONSTRAINT_VIOLATION,
         "A "
             + element
             + " with the label "
             + CypherException.quote(label)
-            + " and the key "
-            + CypherException.quote(key)
-            + " already exists");
+            + " and the same key already exists");
   }
 }

@@ -37,6 +37,9 @@ final class StatementRun {
   /** Listing costs two tasks on a loop, so younger statements show only as their native reads. */
   private static final long LISTING_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(20);
 
+  /** A commit holds each write in the buffer, as a message, and encoded. */
+  private static final int COPIES_PER_WRITE = 3;
+
   private final NodeCypherService service;
   private final Engine engine;
   private final EngineLoop loop;
@@ -228,7 +231,7 @@ final class StatementRun {
 
   private long reserveMemory(long statementBytes) {
     peakBytes = Math.max(peakBytes, statementBytes);
-    long otherBytes = planBytes + bufferedBytes.getAsLong();
+    long otherBytes = planBytes + COPIES_PER_WRITE * bufferedBytes.getAsLong();
     return memory.resize(peakBytes + otherBytes) - otherBytes;
   }
 
