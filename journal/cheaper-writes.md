@@ -82,7 +82,7 @@ Two bodies with one id must meet before either is proposed, because a new leader
 | **The leader and a witness vote from memory, and a new leader collects the witnesses' claims** | Chosen. 1.9 to 3.8 ms less, for three more small messages and 0 to 15 µs |
 
 The idea is that of the witnesses in CURP (Park and Ousterhout, NSDI 2019).
-[The write path](../docs/internals/writes.md#starting-before-the-claims-commit) lists the invariants. The price: if both voters lose their memory before the claim reaches a disk, an unanswered
+The votes were [removed later](bugs/claim-votes-lose-ids.md). The price: if both voters lose their memory before the claim reaches a disk, an unanswered
 write has run without a recorded claim until its retry.
 
 **The first version weakened a guarantee.** An independent tester (model) sent pairs of concurrent requests with one id while single nodes failed. With votes, both were refused in 55 of 129,409 pairs;

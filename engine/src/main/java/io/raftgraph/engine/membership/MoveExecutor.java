@@ -32,11 +32,9 @@ import org.jspecify.annotations.Nullable;
 final class MoveExecutor implements EntryListener {
   private static final long STEP_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  private final Replicas replicas;
   private final HistoryCheck historyCheck;
 
   private MoveExecutor(EngineLoop loop, Replicas replicas) {
-    this.replicas = replicas;
     historyCheck =
         new HistoryCheck(
             loop,
@@ -70,7 +68,7 @@ final class MoveExecutor implements EntryListener {
     EngineLoop loop = replica.getLoop();
     Topology topology = loop.getTopology();
     ShardPlacement placement = topology.getPlacement(replica.getShard());
-    if (!replica.isWritable() || !replicas.allowsMembershipChange(replica)) {
+    if (!replica.isWritable()) {
       return;
     }
     SystemValue storedPlacement = replica.getEvaluator().getSystemValue(SystemKeys.PLACEMENT);

@@ -23,7 +23,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -77,7 +76,6 @@ public final class Replicas implements Topology.Listener {
   private boolean isWalFlushRequested;
   private boolean hasPostponedDeletion;
   private volatile boolean isLoopCatchingUp;
-  private Predicate<Replica> membershipGuard = _ -> true;
   private BooleanSupplier leadershipGuard = () -> true;
   private boolean hasPassedRollbackCheck;
 
@@ -105,15 +103,6 @@ public final class Replicas implements Topology.Listener {
 
   public @Nullable Replica get(int shard) {
     return replicasByShard[shard];
-  }
-
-  /** Lets a leader change its members only while {@code guard} holds for it. */
-  public void setMembershipGuard(Predicate<Replica> guard) {
-    membershipGuard = guard;
-  }
-
-  public boolean allowsMembershipChange(Replica leader) {
-    return membershipGuard.test(leader);
   }
 
   /** Lets this loop ask for its preferred leaderships only while {@code guard} holds. */

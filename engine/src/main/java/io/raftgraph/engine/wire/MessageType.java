@@ -126,10 +126,7 @@ public enum MessageType {
   /** The mutations follow the header, and the results follow the reply. */
   SHARD_WRITE(50, 1, encodedBy("ShardWriteHeader"), encodedBy("ShardWriteReply")),
   RECLAIM_MEMORY(51, 1, EMPTY, EMPTY),
-  /**
-   * The request is a {@code RequestIdentity} and a {@code ClaimVotes.Ballot}, and the reply ends
-   * with a {@code ClaimQuorum}.
-   */
+  /** Only release 0.4.0 uses the ballot, the round and the witnesses. */
   CLAIM_ID(
       52,
       1,
@@ -140,6 +137,7 @@ public enum MessageType {
   CLAIM_PING(53, 1, EMPTY, EMPTY),
   /** Like {@link #SHARD_WRITE}, for a request that only its home shard decides. */
   CLAIM_AND_WRITE(54, 1, encodedBy("ShardWriteHeader"), encodedBy("ShardWriteReply")),
+  /** This and the next three serve the votes of release 0.4.0. */
   WITNESS_CLAIM(
       55,
       1,
@@ -153,6 +151,12 @@ public enum MessageType {
       fields(
           "isCurrent:boolean replicaTerm:varint term:varint round:varint [keyHigh:long keyLow:long bodyHash:int submissionId:int]")),
   START_CLAIM_ROUND(58, 1, EMPTY, fields("term:varint round:varint")),
+  /** The reply is a {@code DeferredClaims.Result}. */
+  DEFER_CLAIM(
+      59,
+      2,
+      fields("keyHigh:long keyLow:long bodyHash:int submissionId:int"),
+      fields("result:varint")),
   /** The mirrors follow the header, as {@code MirrorLink} writes them. */
   MIRROR_BATCH(
       60, 1, encodedBy("MirrorBatchHeader"), fields("bookmarkPosition:varint isSaved:boolean")),

@@ -91,6 +91,26 @@ final class DeduplicationWindow {
     }
   }
 
+  /**
+   * Refuses a request without an outcome if it may be the retry of one that a rebuild has lost. Its
+   * client stops retrying within a window.
+   */
+  void checkAgeAfterRebuild(ShardState state, AttemptTime attempt) {
+    // While the cluster publishes no time, no client can send one.
+    if (attempt.source() != AttemptTime.Source.LATEST_ARRIVAL || attempt.timeMs() == 0) {
+      return;
+    }
+    long rebuildTimeMs = RebuildTimes.read(state).attemptTimeMs();
+    if (rebuildTimeMs != 0 && attempt.timeMs() <= rebuildTimeMs + windowMs) {
+      throw new RaftGraphException(
+          ErrorCode.OUTCOME_UNKNOWN,
+          ("this attempt has no first_attempt_time_ms, and admin force-leader rebuilt shard %d"
+                  + " within write.deduplication.window, so it was refused; set that field, or read"
+                  + " the data to learn whether an earlier attempt was applied")
+              .formatted(state.getShard()));
+    }
+  }
+
   /** Keeps the outcome that {@code evaluator} logs next until {@code attempt} is refused. */
   void retainNextOutcome(Evaluator evaluator, AttemptTime attempt) {
     long timeMs = attempt.timeMs() == 0 ? clock.getRetryTimeMs() : attempt.timeMs();

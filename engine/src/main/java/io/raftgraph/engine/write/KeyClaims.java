@@ -28,10 +28,8 @@ final class KeyClaims {
     RequestKey key = RequestKey.of(context.getPrincipal(), request.getKey().toByteArray());
     ShardCall call =
         ShardCall.of(
-            output -> {
-              new RequestIdentity(key, request.getValue(), 0).encode(output);
-              ClaimVotes.Ballot.NONE.encode(output);
-            },
+            output ->
+                ClaimHandler.writeClaim(new RequestIdentity(key, request.getValue(), 0), output),
             reply ->
                 context.respond(
                     ClaimKeyResponse.newBuilder().setIsTaken(reply.readBoolean()).build()),

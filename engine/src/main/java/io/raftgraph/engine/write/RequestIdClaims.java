@@ -1,5 +1,7 @@
 package io.raftgraph.engine.write;
 
+import static java.util.Objects.requireNonNull;
+
 import io.micrometer.core.instrument.Counter;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.PeerHealth;
@@ -26,9 +28,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Detects a caller's {@code request_id} that is reused with mutations of other shards. The {@link
- * ClaimHandler} of the id's home shard commits its body hash. The write starts after that commit.
- * With {@link Writes#CLAIM_VOTES} it may start earlier, and its response waits. A write waits
- * through a failover, and skips the claim only if the home shard has no working majority.
+ * ClaimHandler} of the id's home shard commits its body hash. The write starts after that commit. A
+ * write waits through a failover. If the home shard has no working majority, it asks only that
+ * shard's remaining replicas ({@link DeferredClaims}).
  */
 final class RequestIdClaims implements Topology.Listener {
   /** A write polls at least this often per timeout, so that it has time left after a skip. */
@@ -57,21 +59,15 @@ final class RequestIdClaims implements Topology.Listener {
   private static final long TIMER_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(20);
 
   private final EngineLoop loop;
-  private final ClaimVotes votes;
-  private final boolean requestsVotes;
   private final List<Claim> claimsWithoutTimer = new ArrayList<>();
   private final Counter uncheckedCounter;
-  private final Counter revokedCounter;
 
   /** By home shard, from an unanswered claim until the next answer. */
   private final @Nullable Outage[] outages;
 
   RequestIdClaims(EngineLoop loop) {
     this.loop = loop;
-    votes = new ClaimVotes(loop);
-    requestsVotes = loop.getSettings().get(Writes.CLAIM_VOTES);
     uncheckedCounter = loop.getMeterRegistry().counter("raftgraph.write.unchecked.request.ids");
-    revokedCounter = loop.getMeterRegistry().counter("raftgraph.write.revoked.claims");
     outages = new Outage[loop.getTopology().getShardCount()];
     loop.getCalls().register(MessageType.CLAIM_PING, (caller, _) -> caller.reply());
     loop.getTopology().addListener(this);
@@ -112,9 +108,6 @@ final class RequestIdClaims implements Topology.Listener {
             Math.min(PROBE_INTERVAL_NS, timeoutNs / MIN_POLL_COUNT),
             homeShard,
             identity);
-    if (requestsVotes && outages[homeShard] == null) {
-      claim.ballot = votes.openBallot(homeShard, identity, operation::callShardsEarly);
-    }
     claim.pollHomeShard(operation);
   }
 
@@ -162,8 +155,7 @@ final class RequestIdClaims implements Topology.Listener {
 
   /** Counts the nodes of {@code shard} that have answered all pings up to {@code pingTimeNs}. */
   private boolean hasResponsiveMajority(int shard, Outage outage, long pingTimeNs) {
-    return hasMajority(
-        shard, node -> outage.unansweredSinceNs.getOrDefault(node, Long.MAX_VALUE) > pingTimeNs);
+    return hasMajority(shard, node -> outage.isResponsive(node, pingTimeNs));
   }
 
   /** Counts probes and not time, so that a pause of this node does not look like an outage. */
@@ -177,6 +169,10 @@ final class RequestIdClaims implements Topology.Listener {
     int probeCount;
     boolean hasOutlastedFailover;
     boolean hasEnded;
+
+    boolean isResponsive(int node, long pingTimeNs) {
+      return unansweredSinceNs.getOrDefault(node, Long.MAX_VALUE) > pingTimeNs;
+    }
   }
 
   private void recordSilence(int homeShard, RequestIdentity identity) {
@@ -248,7 +244,8 @@ final class RequestIdClaims implements Topology.Listener {
     private final RequestIdentity identity;
     private @Nullable WriteOperation waitingOperation;
     private final long pollIntervalNs;
-    private ClaimVotes.Ballot ballot = ClaimVotes.Ballot.NONE;
+    private DeferredClaims.Result deferralResult = DeferredClaims.Result.ACCEPTED;
+    private int pendingDeferralCount;
     private boolean isCallPending;
     private long previousPollNs = Long.MIN_VALUE;
 
@@ -279,12 +276,56 @@ final class RequestIdClaims implements Topology.Listener {
       if (isSkipped && isFirstPoll) {
         loop.schedule(Math.min(computeOutageClaimTimeoutNs(), pollIntervalNs), this::onTimer);
       } else if (isSkipped) {
-        uncheckedCounter.increment();
-        resumeOperation(false);
+        deferClaim(remainingNs);
       } else if (isFirstPoll && pollIntervalNs > TIMER_DELAY_NS) {
         scheduleLazyPoll(this);
       } else {
         loop.schedule(Math.min(pollIntervalNs, remainingNs), this::onTimer);
+      }
+    }
+
+    /** Calls the nodes of the home shard that have answered the pings of its outage. */
+    private void deferClaim(long remainingNs) {
+      Outage outage = requireNonNull(outages[homeShard]);
+      long pingTimeNs = getPingTimeNs(outage);
+      List<Integer> nodes =
+          loop.getTopology().getFeatureLevel() < MessageType.DEFER_CLAIM.featureLevel()
+              ? List.of()
+              : loop.getTopology().getReplicaNodes(homeShard).stream()
+                  .filter(node -> outage.isResponsive(node, pingTimeNs))
+                  .toList();
+      // The extra count covers the loop, during which a call may end.
+      pendingDeferralCount = nodes.size() + 1;
+      long deadlineNs = loop.getNowNs() + Math.min(pollIntervalNs, remainingNs / 2);
+      for (int node : nodes) {
+        ShardCall call =
+            ShardCall.of(
+                identity::encode,
+                reply -> onDeferralEnded(DeferredClaims.Result.values()[reply.readVarint32()]),
+                _ -> onDeferralEnded(DeferredClaims.Result.ACCEPTED));
+        loop.getCalls().callNode(node, homeShard, MessageType.DEFER_CLAIM, deadlineNs, call);
+      }
+      onDeferralEnded(DeferredClaims.Result.ACCEPTED);
+    }
+
+    private void onDeferralEnded(DeferredClaims.Result result) {
+      deferralResult = result.compareTo(deferralResult) > 0 ? result : deferralResult;
+      if (--pendingDeferralCount > 0 || waitingOperation == null) {
+        return;
+      }
+      switch (deferralResult) {
+        case ACCEPTED -> {
+          uncheckedCounter.increment();
+          resumeOperation(false);
+        }
+        case CONTESTED ->
+            refuseOperation(
+                Errors.createDetail(
+                    ErrorCode.NO_QUORUM,
+                    ("request_id was also sent with other mutations, and shard %d has no majority"
+                            + " to decide between them; use a new id for each request")
+                        .formatted(homeShard)));
+        case REUSED -> resumeOperation(true);
       }
     }
 
@@ -309,10 +350,14 @@ final class RequestIdClaims implements Topology.Listener {
       if (outage == null) {
         return false;
       }
-      long pingTimeNs = Math.max(previousPollNs, outage.confirmedProbeNs) - pollIntervalNs;
+      long pingTimeNs = getPingTimeNs(outage);
       Predicate<Integer> isResponsive = shard -> hasResponsiveMajority(shard, outage, pingTimeNs);
       return (outage.hasOutlastedFailover || !isResponsive.test(homeShard))
           && findOtherConnectedShards(operation).anyMatch(isResponsive);
+    }
+
+    private long getPingTimeNs(Outage outage) {
+      return Math.max(previousPollNs, outage.confirmedProbeNs) - pollIntervalNs;
     }
 
     void sendCall(long deadlineNs) {
@@ -326,8 +371,7 @@ final class RequestIdClaims implements Topology.Listener {
     }
 
     private void writeRequest(WireWriter output) {
-      identity.encode(output);
-      ballot.encode(output);
+      ClaimHandler.writeClaim(identity, output);
     }
 
     private void onTimer() {
@@ -340,9 +384,7 @@ final class RequestIdClaims implements Topology.Listener {
 
     private void onReply(WireReader reply) {
       endOutage(homeShard);
-      boolean isIdReused = reply.readBoolean();
-      votes.readQuorum(homeShard, reply);
-      resumeOperation(isIdReused);
+      resumeOperation(reply.readBoolean());
     }
 
     private void onFailure(ErrorDetail error) {
@@ -366,15 +408,11 @@ final class RequestIdClaims implements Topology.Listener {
     private void resumeOperation(boolean isIdReused) {
       WriteOperation operation = takeOperation();
       if (operation != null) {
-        if (isIdReused && operation.hasStartedEarly()) {
-          revokedCounter.increment();
-        }
-        operation.onClaimEnded(isIdReused);
+        operation.callShards(isIdReused);
       }
     }
 
     private @Nullable WriteOperation takeOperation() {
-      votes.closeBallot(ballot);
       WriteOperation operation = waitingOperation;
       waitingOperation = null;
       return operation;

@@ -168,6 +168,7 @@ final class ShardWriteHandler {
     } else {
       resetFutureTime(leader);
       window.checkAttemptTime(leader.getState(), attemptTime);
+      window.checkAgeAfterRebuild(leader.getState(), attemptTime);
       admission.checkCapacity(leader, sender, summary);
       if (summary.deletesInEdges() && unflushedShards == null) {
         byte[] copy = Arrays.copyOfRange(request.array(), requestOffset, mutations.position());

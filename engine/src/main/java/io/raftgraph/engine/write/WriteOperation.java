@@ -41,11 +41,6 @@ final class WriteOperation {
   private boolean isDuplicate;
   private boolean isIdReused;
   private boolean awaitsInHalves;
-
-  /** Set from {@link #callShardsEarly} on. The claim then counts like one more part. */
-  private boolean hasStartedEarly;
-
-  private @Nullable ErrorDetail claimError;
   private MessageType callType = MessageType.SHARD_WRITE;
 
   WriteOperation(
@@ -105,25 +100,6 @@ final class WriteOperation {
     }
   }
 
-  /** Starts the write before its claim is committed. The response still waits for the claim. */
-  void callShardsEarly() {
-    hasStartedEarly = true;
-    callShards(false);
-  }
-
-  boolean hasStartedEarly() {
-    return hasStartedEarly;
-  }
-
-  /** Continues after the claim was committed or skipped. */
-  void onClaimEnded(boolean isIdReused) {
-    if (hasStartedEarly) {
-      onPartCompleted();
-    } else {
-      callShards(isIdReused);
-    }
-  }
-
   /** Replaces {@link #callShards} if the only part is in the home shard of the request's id. */
   void callHomeShard() {
     callType = MessageType.CLAIM_AND_WRITE;
@@ -134,15 +110,10 @@ final class WriteOperation {
     return deadlineNs;
   }
 
-  /** Replaces {@link #onClaimEnded} if the claim has failed. */
+  /** Replaces {@link #callShards} if the claim has failed. */
   void refuseRequest(ErrorDetail error) {
-    if (hasStartedEarly) {
-      claimError = error;
-      onPartCompleted();
-    } else {
-      coordinator.onCompleted(this);
-      context.fail(error);
-    }
+    coordinator.onCompleted(this);
+    context.fail(error);
   }
 
   /** Calls for {@code part} again after a delay; returns false if the deadline is too near. */
@@ -195,17 +166,10 @@ final class WriteOperation {
   }
 
   void onPartCompleted() {
-    if (++completedCount < parts.size() + (hasStartedEarly ? 1 : 0)) {
+    if (++completedCount < parts.size()) {
       return;
     }
     coordinator.onCompleted(this);
-    if (claimError != null) {
-      context.fail(
-          ErrorCode.OUTCOME_UNKNOWN,
-          "the write may have been applied, but its request_id is not yet recorded (%s); retry with the same request_id"
-              .formatted(claimError.getCode()));
-      return;
-    }
     ErrorDetail worstError = null;
     boolean isAnyApplied = false;
     for (ShardPart part : parts) {

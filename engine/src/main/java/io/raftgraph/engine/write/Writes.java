@@ -46,24 +46,10 @@ public final class Writes {
           "Edge changes per shard that their target shards have not saved; beyond it changes of edges to"
               + " the lagging shards get OVERLOADED.");
 
-  /**
-   * Shortens a write with a caller's {@code request_id} by 2 to 4 ms under load. It is off because
-   * the votes are in memory: if the voters crash, a saved write has no claim, and a later reuse of
-   * its id is applied. Turn it on if that latency matters more than detecting the reuse of an id
-   * whose write was never answered. See journal/cheaper-writes.md.
-   */
-  static final Setting<Boolean> CLAIM_VOTES =
-      Setting.ofBoolean(
-          "write.claim_votes",
-          false,
-          "Starts a write once a majority of its home shard holds its request_id in memory, instead"
-              + " of after that commit. If those nodes crash, a reuse of that id may go undetected.");
-
   public static final List<Setting<?>> SETTINGS =
       List.of(
           DEDUPLICATION_WINDOW,
           DEDUPLICATION_MEMORY,
-          CLAIM_VOTES,
           Mirrors.SOURCE_WAIT_IDLE_TIMEOUT,
           DEFAULT_TIMEOUT,
           IN_FLIGHT_SIZE,
@@ -111,7 +97,7 @@ public final class Writes {
         replicas,
         admission,
         writeHandler,
-        new ClaimWitness(loop, replicas, loop.getSettings().get(DEDUPLICATION_WINDOW)));
+        new DeferredClaims(loop, replicas, window, loop.getSettings().get(DEDUPLICATION_WINDOW)));
     LeaderCalls.register(
         replicas, MessageType.SHARD_WRITE, ShardWriteHandler::probeCall, writeHandler::handleCall);
   }

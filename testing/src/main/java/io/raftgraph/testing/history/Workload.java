@@ -26,6 +26,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +56,7 @@ public final class Workload {
   private String bookmark = "";
   private int writeCount;
   private boolean hasSourceWrites;
+  private LongSupplier attemptClockMs = () -> 0;
   private boolean favorsIndex;
   private @Nullable EvolvingRequests evolvingRequests;
   private @Nullable LifecycleWrites lifecycleWrites;
@@ -234,9 +236,15 @@ public final class Workload {
     return write.build();
   }
 
+  /** Gives each later write the {@code first_attempt_time_ms} that {@code clockMs} returns. */
+  public synchronized void setAttemptClock(LongSupplier clockMs) {
+    attemptClockMs = clockMs;
+  }
+
   WriteRequest.Builder beginWrite() {
     WriteRequest.Builder write =
         WriteRequest.newBuilder().setRequestId("w" + ++writeCount).setTimeoutMs(timeoutMs);
+    write.setFirstAttemptTimeMs(attemptClockMs.getAsLong());
     return hasSourceWrites && random.nextBoolean()
         ? write.setWaitFor(WriteRequest.WaitFor.SOURCE)
         : write;

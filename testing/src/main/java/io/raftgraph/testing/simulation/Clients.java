@@ -48,6 +48,7 @@ final class Clients {
     history = new History(scheduler::getNowNs);
     workload =
         new Workload(scheduler.getRandom(), cluster.profile.vertexCount(), REQUEST_TIMEOUT_MS);
+    workload.setAttemptClock(this::readAttemptTimeMs);
     if (cluster.profile.hasIndex()) {
       workload.favorIndexedReads();
     }
@@ -140,6 +141,18 @@ final class Clients {
           cluster.coverage.increment(describeOutcome(operation));
           onCompleted.accept(operation);
         });
+  }
+
+  /** Writes have a time only after a recovery, because a rebuilt shard refuses the others. */
+  private long readAttemptTimeMs() {
+    if (cluster.observer.getLatestPlan().getId() == 0 || cluster.getProcesses().isEmpty()) {
+      return 0;
+    }
+    return scheduler
+        .drawElement(cluster.getProcesses())
+        .getEngine()
+        .getClock()
+        .getSynchronizedTimeMs();
   }
 
   private void sendNextRequest() {

@@ -41,7 +41,6 @@ record Profile(
               Map.entry("node.dead.timeout", List.of("3s", "30m", "30m")),
               Map.entry("query.list_cache.size", List.of("1KiB", "64KiB", "64KiB")),
               Map.entry("query.slice_edges", List.of("17", "1024")),
-              Map.entry("write.claim_votes", List.of("true", "false")),
               Map.entry("write.wait_for_source.idle_timeout", List.of("1ms", "200ms", "5m")),
               Map.entry("write.outbox.size", List.of("1KiB", "4MiB", "4MiB")),
               Map.entry("write.uncommitted.size", List.of("2KiB", "8MiB", "8MiB")),

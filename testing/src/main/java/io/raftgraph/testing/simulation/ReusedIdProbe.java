@@ -20,7 +20,7 @@ final class ReusedIdProbe {
 
   private static final long PAIR_TIMEOUT_NS = 4 * Scheduler.SECOND_NS;
 
-  /** The longer one outlasts a failover, so that a granted claim meets the next leader. */
+  /** The longer one outlasts a failover, so that a claim meets the next leader. */
   private static final List<Integer> TIMEOUTS_MS = List.of(Clients.REQUEST_TIMEOUT_MS, 3000, 3000);
 
   private static final List<Long> MEAN_GAPS_NS =
@@ -28,29 +28,17 @@ final class ReusedIdProbe {
 
   private final SimulatedCluster cluster;
   private final Scheduler scheduler;
-  private final boolean mayLoseVotes;
   private int pairCount;
   private int pendingPairCount;
   private boolean isStopped;
-  private long revokedClaimCount;
-  private long exitCount;
-  private long lastExitNs = Long.MIN_VALUE;
 
-  /**
-   * @param keepsMajorities whether only a minority of the machines has faults. Otherwise, with
-   *     {@code write.claim_votes}, a process that exits may have held the last vote of a granted
-   *     claim, and so excuses the pairs in progress
-   */
-  ReusedIdProbe(SimulatedCluster cluster, boolean keepsMajorities) {
+  ReusedIdProbe(SimulatedCluster cluster) {
     this.cluster = cluster;
-    mayLoseVotes =
-        !keepsMajorities && "true".equals(cluster.profile.settings().get("write.claim_votes"));
     scheduler = cluster.scheduler;
   }
 
   void start() {
     if (!isStopped) {
-      checkRevokedClaims();
       sendPair();
       scheduler.scheduleRandomly(INTERVAL_NS, this::start);
     }
@@ -58,29 +46,6 @@ final class ReusedIdProbe {
 
   void stop() {
     isStopped = true;
-  }
-
-  /** Unlike the pairs' results, this needs no excuse for writes that skip their claim. */
-  private void checkRevokedClaims() {
-    if (cluster.exitCount != exitCount) {
-      exitCount = cluster.exitCount;
-      lastExitNs = scheduler.getNowNs();
-    }
-    long count =
-        cluster.getProcesses().stream()
-            .mapToLong(
-                process ->
-                    (long)
-                        process
-                            .getMeterRegistry()
-                            .counter("raftgraph.write.revoked.claims")
-                            .count())
-            .sum();
-    if (count > revokedClaimCount
-        && (!mayLoseVotes || scheduler.getNowNs() > lastExitNs + PAIR_TIMEOUT_NS)) {
-      throw new PromiseViolation("reuse", "another body has committed the id of a granted claim");
-    }
-    revokedClaimCount = count;
   }
 
   private void sendPair() {
@@ -109,7 +74,7 @@ final class ReusedIdProbe {
 
   /** Counts the events after which the documented check may miss a reuse. */
   private long countExcuses() {
-    return cluster.countUncheckedRequestIds() + (mayLoseVotes ? cluster.exitCount : 0);
+    return cluster.countUncheckedRequestIds();
   }
 
   private final class Pair {

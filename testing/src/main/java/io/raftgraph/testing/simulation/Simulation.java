@@ -68,7 +68,7 @@ final class Simulation implements AutoCloseable {
           scheduler.drawChance(0.5) ? new AttributionOperator(simulation.cluster) : null;
       simulation.diversifyLoad(evolvingProbability);
       if (scheduler.drawChance(0.2)) {
-        simulation.startReusedIdProbe(false);
+        simulation.startReusedIdProbe();
       }
       simulation.faults.startRandomFaults();
       scheduler.runFor(FAULT_PHASE_NS);
@@ -107,7 +107,7 @@ final class Simulation implements AutoCloseable {
                   shard -> new ProgressProbe(cluster, simulation.clients, healthyMachines, shard))
               .toList();
       probes.forEach(ProgressProbe::start);
-      simulation.startReusedIdProbe(true);
+      simulation.startReusedIdProbe();
       scheduler.runFor(Scheduler.SECOND_NS);
       simulation.faults.startFaultsOn(machines.subList(0, faultyCount));
       scheduler.runFor(FAULT_PHASE_NS);
@@ -120,15 +120,15 @@ final class Simulation implements AutoCloseable {
     Scheduler scheduler = new Scheduler(new SplittableRandom(seed));
     try (Simulation simulation =
         new Simulation(scheduler, Profile.drawForBarriers(scheduler, hasIndex), coverage)) {
-      simulation.startReusedIdProbe(false);
+      simulation.startReusedIdProbe();
       simulation.faults.startRandomFaults();
       scheduler.runFor(FAULT_PHASE_NS);
       simulation.healAndCheck();
     }
   }
 
-  private void startReusedIdProbe(boolean keepsMajorities) {
-    ReusedIdProbe probe = new ReusedIdProbe(cluster, keepsMajorities);
+  private void startReusedIdProbe() {
+    ReusedIdProbe probe = new ReusedIdProbe(cluster);
     probe.start();
     cluster.scheduler.schedule(FAULT_PHASE_NS, probe::stop);
   }

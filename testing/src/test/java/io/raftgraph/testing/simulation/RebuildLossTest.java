@@ -48,7 +48,6 @@ class RebuildLossTest {
   }
 
   @Test
-  @ExpectedFailure("the retry of a lost request without first_attempt_time_ms is applied again")
   void retryWithoutFirstAttemptTimeIsRefused() {
     stopSurvivor();
     WriteRequest request =
@@ -62,6 +61,11 @@ class RebuildLossTest {
 
     assertThatThrownBy(() -> cluster.call(otherNode, request, WriteResponse.parser()))
         .hasMessageStartingWith("OUTCOME_UNKNOWN");
+    cluster.runFor(Duration.ofSeconds(1));
+    WriteRequest.Builder other = request.toBuilder().setRequestId("new");
+    other.setFirstAttemptTimeMs(cluster.getTrueTimeMs());
+    assertThat(cluster.call(otherNode, other.build(), WriteResponse.parser()).getDuplicate())
+        .isFalse();
   }
 
   @Test

@@ -18,6 +18,7 @@ import io.raftgraph.protocol.v1.Vertex;
 import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.protocol.v1.WriteRequest;
 import io.raftgraph.protocol.v1.WriteResponse;
+import io.raftgraph.testing.ExpectedFailure;
 import io.raftgraph.testing.simulation.BlockingCluster;
 import java.time.Duration;
 import java.util.List;
@@ -96,6 +97,20 @@ final class ErasureCoverageTest {
             Mutations.createRequest(Mutations.deleteVertex(payee)),
             WriteResponse.parser());
     assertThat(response.getResults(0).getOutcome()).isEqualTo(MutationResult.Outcome.DELETED);
+  }
+
+  @Test
+  @ExpectedFailure("a plain delete misses an unacknowledged edge from an unreachable shard")
+  void plainDeleteCoversAnUnacknowledgedEdgeOfAnUnreachableShard() {
+    saveEdgeWithoutMirror(false);
+    CompletableFuture<byte[]> delete =
+        cluster.send(targetNodeId, Mutations.createRequest(Mutations.deleteVertex(payee)));
+    cluster.runUntil(delete::isDone);
+    cluster.healNetwork();
+    cluster.runFor(Duration.ofSeconds(10));
+    assertThat(delete.isCompletedExceptionally() || readPayees().isEmpty())
+        .as("the delete was refused, or has removed the edge")
+        .isTrue();
   }
 
   @Test

@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.raftgraph.client.Mutations;
 import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.Topology;
+import io.raftgraph.protocol.v1.FinalizeUpgradeRequest;
+import io.raftgraph.protocol.v1.FinalizeUpgradeResponse;
 import io.raftgraph.protocol.v1.GetRequest;
 import io.raftgraph.protocol.v1.WriteRequest;
 import io.raftgraph.protocol.v1.WriteResponse;
@@ -168,7 +171,7 @@ final class RequestIdReuseTest {
   }
 
   @Test
-  @ExpectedFailure("a request_id is not checked while its home shard has no majority")
+  @ExpectedFailure("a request_id is not checked while no replica of its home shard is reachable")
   void reusedIdIsRefusedWhileItsHomeShardIsDown() {
     try (BlockingCluster cluster = new BlockingCluster(1, 1, Map.of())) {
       for (int id = 0; id < ID_COUNT; id++) {
@@ -185,7 +188,6 @@ final class RequestIdReuseTest {
   }
 
   @Test
-  @ExpectedFailure("with a short timeout_ms, one dead and one briefly stalled node skip a claim")
   void reusedIdWithAShortTimeoutIsRefusedDuringABriefStall() {
     assertThat(countAppliedReusesDuringABriefStall(400)).isZero();
   }
@@ -195,10 +197,57 @@ final class RequestIdReuseTest {
     assertThat(countAppliedReusesDuringABriefStall(5000)).isZero();
   }
 
+  /** Shard 0 keeps its majority, and the home shards on both stopped nodes keep one replica. */
+  @Test
+  void remainingReplicaOfAHomeShardChecksIdsFromBeforeAndDuringItsOutage() {
+    try (BlockingCluster cluster = new BlockingCluster(1, 4, 3, Map.of())) {
+      finalizeUpgrade(cluster);
+      int leader = cluster.findLeader(0).orElseThrow();
+      for (int id = 0; id < ID_COUNT; id++) {
+        sendWrite(cluster, leader, createRequest(id, 1));
+      }
+      cluster.runFor(Duration.ofSeconds(1));
+      Topology topology = cluster.getReplica(leader, 0).getLoop().getTopology();
+      List<Integer> nodes = topology.getReplicaNodes(0);
+      int follower = nodes.stream().filter(node -> node != leader).findFirst().orElseThrow();
+      IntStream.rangeClosed(1, 4)
+          .filter(node -> node != leader && node != follower)
+          .forEach(node -> cluster.crashNode(node, Duration.ofSeconds(40)));
+      cluster.runFor(Duration.ofSeconds(3));
+      assertAllIdsReused(cluster, leader);
+
+      int otherShard =
+          IntStream.range(1, BlockingCluster.SHARD_COUNT)
+              .filter(shard -> cluster.findLeader(shard).isPresent())
+              .findFirst()
+              .orElseThrow();
+      int changeCount = cluster.getChanges(otherShard).size();
+      for (int id = ID_COUNT; id < 2 * ID_COUNT; id++) {
+        sendWrite(cluster, leader, createRequest(id, 0));
+        assertThat(sendWrite(cluster, follower, createRequest(id, 0)).getDuplicate()).isTrue();
+        CompletableFuture<byte[]> reuse =
+            cluster.send(follower, createRequest(id, otherShard).build());
+        cluster.runUntil(reuse::isDone);
+        assertThat(reuse.exceptionNow()).hasMessageContaining("with other mutations");
+      }
+      assertThat(cluster.getChanges(otherShard)).hasSize(changeCount);
+
+      cluster.runFor(Duration.ofSeconds(45));
+      for (int id = ID_COUNT; id < 2 * ID_COUNT; id++) {
+        assertReused(cluster, createRequest(id, 2, 3));
+      }
+    }
+  }
+
+  private static void finalizeUpgrade(BlockingCluster cluster) {
+    cluster.runFor(Duration.ofSeconds(2));
+    cluster.call(FinalizeUpgradeRequest.getDefaultInstance(), FinalizeUpgradeResponse.parser());
+  }
+
   /** Shard 0 keeps its majority, and the home shards on both faulty nodes lack it for 250 ms. */
   private static long countAppliedReusesDuringABriefStall(int timeoutMs) {
     try (BlockingCluster cluster = new BlockingCluster(1, 4, 3, Map.of())) {
-      cluster.runFor(Duration.ofSeconds(2));
+      finalizeUpgrade(cluster);
       for (int id = 0; id < ID_COUNT; id++) {
         sendWrite(cluster, 1, createRequest(id, 1));
       }

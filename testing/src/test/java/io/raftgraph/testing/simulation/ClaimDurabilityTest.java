@@ -20,78 +20,37 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The home shard's leader cannot replicate, but still votes. The deciding shard is healthy. */
-final class ClaimVoteTest {
-  private static final Map<String, String> WITH_VOTES = Map.of("write.claim_votes", "true");
+/** The home shard's leader cannot replicate. The deciding shard is healthy. */
+final class ClaimDurabilityTest {
   private static final int HOME_SHARD = 0;
-  private static final int WARM_UP_WRITE_COUNT = 60;
   private static final String REQUEST_ID = findRequestIds("pay-").findFirst().orElseThrow();
 
   @Test
-  void writeStartsBeforeTheClaimIsCommittedButIsAnsweredAfterwards() {
-    try (BlockingCluster cluster = new BlockingCluster(1, WITH_VOTES)) {
+  void writeStartsOnlyAfterItsClaimIsCommitted() {
+    try (BlockingCluster cluster = new BlockingCluster(1, Map.of())) {
       int homeNode = cutHomeLeader(cluster);
       int shard = findShardLedElsewhere(cluster, homeNode);
 
       CompletableFuture<byte[]> write = cluster.send(homeNode, createRequest(shard, "first"));
       cluster.runFor(Duration.ofMillis(50));
 
-      assertThat(cluster.getChanges(shard)).hasSize(1);
-      assertThat(write).isNotDone();
+      assertThat(cluster.getChanges(shard)).isEmpty();
       cluster.runUntil(write::isDone);
       assertThat(write).isCompleted();
       assertThat(cluster.getChanges(shard)).hasSize(1);
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {0, 60_000})
-  void idStaysClaimedAfterACrashOfItsLeaderAndCoordinator(int downtimeMs) {
-    for (int seed = 1; seed <= 4; seed++) {
-      try (BlockingCluster cluster = new BlockingCluster(seed, WITH_VOTES)) {
-        int homeNode = cutHomeLeader(cluster);
-        int shard = findShardLedElsewhere(cluster, homeNode);
-        var _ = cluster.send(homeNode, createRequest(shard, "first"));
-        cluster.runUntil(() -> !cluster.getChanges(shard).isEmpty());
-
-        cluster.crashNode(homeNode, Duration.ofMillis(downtimeMs));
-        int survivor = homeNode % BlockingCluster.NODE_COUNT + 1;
-
-        assertReused(cluster, survivor, createRequest(HOME_SHARD, "second"));
-        assertThat(write(cluster, survivor, createRequest(shard, "first")).getDuplicate()).isTrue();
-      }
-    }
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"a", "b", "c", "d", "e", "f"})
-  void secondBodyIsRefusedAfterAFailover(String secondLabel) {
-    try (BlockingCluster cluster = new BlockingCluster(1, WITH_VOTES)) {
-      int homeNode = cutHomeLeader(cluster);
-      int shard = findShardLedElsewhere(cluster, homeNode);
-      int firstWitness = homeNode % BlockingCluster.NODE_COUNT + 1;
-      int secondWitness = firstWitness % BlockingCluster.NODE_COUNT + 1;
-      CompletableFuture<byte[]> first = cluster.send(firstWitness, createRequest(shard, "first"));
-      cluster.runUntil(() -> !cluster.getChanges(shard).isEmpty());
-      int otherShard = shard % (BlockingCluster.SHARD_COUNT - 1) + 1;
-      CompletableFuture<byte[]> second =
-          cluster.send(secondWitness, createRequest(otherShard, secondLabel));
-      cluster.runFor(Duration.ofMillis(5));
-
-      cluster.crashNode(homeNode, Duration.ofMinutes(1));
-      cluster.runUntil(() -> first.isDone() && second.isDone());
-
-      assertThat(first).isCompleted();
-      assertThatThrownBy(second::join).hasMessageContaining("REQUEST_ID_REUSED");
-      assertThat(write(cluster, firstWitness, createRequest(shard, "first")).getDuplicate())
-          .isTrue();
-    }
+  @Test
+  void settingForVotesInMemoryIsRefused() {
+    assertThatThrownBy(() -> new BlockingCluster(1, Map.of("write.claim_votes", "true")).close())
+        .hasMessageContaining("unknown setting");
   }
 
   @ParameterizedTest
   @ValueSource(ints = {0, 100, 300, 1000, 5000})
   void exactlyOneOfTwoConcurrentRequestsSucceedsDuringAFailover(int crashDelayUs) {
-    try (BlockingCluster cluster = new BlockingCluster(crashDelayUs, WITH_VOTES)) {
+    try (BlockingCluster cluster = new BlockingCluster(crashDelayUs, Map.of())) {
       int homeNode = cutHomeLeader(cluster);
       int firstNode = homeNode % BlockingCluster.NODE_COUNT + 1;
       int secondNode = firstNode % BlockingCluster.NODE_COUNT + 1;
@@ -109,36 +68,9 @@ final class ClaimVoteTest {
     }
   }
 
-  /** Only the cut-off leader still holds the granted body. */
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
-  void restartedWitnessHoldsNoSecondBodyInTheSameRound(int seed) {
-    try (BlockingCluster cluster = new BlockingCluster(seed, WITH_VOTES)) {
-      int homeNode = cutHomeLeader(cluster);
-      int shard = findShardLedElsewhere(cluster, homeNode);
-      var _ = cluster.send(homeNode, createRequest(shard, "first"));
-      cluster.runUntil(() -> !cluster.getChanges(shard).isEmpty());
-
-      IntStream.rangeClosed(1, BlockingCluster.NODE_COUNT)
-          .filter(node -> node != homeNode)
-          .forEach(node -> cluster.crashNode(node, Duration.ZERO));
-      int otherShard = shard % (BlockingCluster.SHARD_COUNT - 1) + 1;
-      for (int attempt = 0; attempt < 30; attempt++) {
-        cluster.runFor(Duration.ofMillis(10));
-        var _ = cluster.send(homeNode, createRequest(otherShard, "second"));
-      }
-      cluster.runFor(Duration.ofSeconds(2));
-      cluster.healNetwork();
-
-      assertReused(
-          cluster, homeNode % BlockingCluster.NODE_COUNT + 1, createRequest(otherShard, "second"));
-      assertThat(cluster.getChanges(otherShard)).isEmpty();
-    }
-  }
-
   @Test
   void deposedLeaderStartsNoWrite() {
-    try (BlockingCluster cluster = new BlockingCluster(1, WITH_VOTES)) {
+    try (BlockingCluster cluster = new BlockingCluster(1, Map.of())) {
       int homeNode = cutHomeLeader(cluster);
       int shard = findShardLedElsewhere(cluster, homeNode);
       cluster.resetConnections(homeNode);
@@ -155,12 +87,10 @@ final class ClaimVoteTest {
     }
   }
 
-  /** The forced leader has no witness to ask, and the coordinator still knows the old ones. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void idsAreCheckedAfterForceLeader(boolean hasVotes) {
-    try (BlockingCluster cluster = new BlockingCluster(1, hasVotes ? WITH_VOTES : Map.of())) {
-      int homeNode = announceWitnesses(cluster);
+  @Test
+  void idsAreCheckedAfterForceLeader() {
+    try (BlockingCluster cluster = new BlockingCluster(1, Map.of())) {
+      int homeNode = awaitHomeLeader(cluster);
       write(cluster, homeNode, createRequest(1, "first"));
       cluster.runFor(Duration.ofSeconds(1));
       IntStream.rangeClosed(1, BlockingCluster.NODE_COUNT)
@@ -175,13 +105,14 @@ final class ClaimVoteTest {
       assertThatThrownBy(() -> write(cluster, homeNode, createRequest(1, "first")))
           .hasMessageStartingWith("OUTCOME_UNKNOWN: the request began before admin force-leader");
       String newId = findRequestIds("new-").findFirst().orElseThrow();
-      write(cluster, homeNode, createRequest(2, "third").toBuilder().setRequestId(newId).build());
+      WriteRequest.Builder third = createRequest(2, "third").toBuilder().setRequestId(newId);
+      write(cluster, homeNode, third.setFirstAttemptTimeMs(cluster.getTrueTimeMs()).build());
       assertReused(
           cluster, homeNode, createRequest(3, "fourth").toBuilder().setRequestId(newId).build());
     }
   }
 
-  /** With the default settings, no write is saved while its claim is only in memory. */
+  /** No write is saved while its claim is only in memory. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
   void idOfASavedWriteStaysClaimedAfterACrashOfAllNodes(int seed) {
@@ -234,24 +165,13 @@ final class ClaimVoteTest {
         .isEqualTo(1);
   }
 
-  /** Returns the node that leads the home shard, once every loop knows that shard's witness. */
-  private static int announceWitnesses(BlockingCluster cluster) {
+  private static int awaitHomeLeader(BlockingCluster cluster) {
     cluster.runFor(Duration.ofSeconds(2));
-    List<String> warmUpIds = findRequestIds("warm-up-").limit(WARM_UP_WRITE_COUNT).toList();
-    for (int index = 0; index < warmUpIds.size(); index++) {
-      WriteRequest.Builder request =
-          WriteRequest.newBuilder()
-              .setRequestId(warmUpIds.get(index))
-              .addMutations(
-                  Mutations.deleteEdge(
-                      findVertex("absent", 1), "paid", findVertex("absent", 2), "absent"));
-      write(cluster, index % BlockingCluster.NODE_COUNT + 1, request.build());
-    }
     return cluster.findLeader(HOME_SHARD).orElseThrow();
   }
 
   private static int cutHomeLeader(BlockingCluster cluster) {
-    int homeNode = announceWitnesses(cluster);
+    int homeNode = awaitHomeLeader(cluster);
     var _ =
         cluster.cluster.network.cutReplication(
             (senderId, receiverId) -> senderId == homeNode || receiverId == homeNode);
