@@ -74,6 +74,12 @@ public final class ImportAnalysis implements Closeable {
     tables.forEach(TableSource::collectSetMembers);
     indexes.sets().buildTable();
     if (graph != null) {
+      new StoredKeyMatcher(
+              tables.stream().filter(TableSource::hasDerivedKeys).toList(),
+              indexes.keys(),
+              graph,
+              options.batch())
+          .resolveKeys(getFingerprintsByLabel().keySet());
       for (TableSource table : tables) {
         policies.createExpiryCheck(table).checkMissingTimestamps(table, graph);
       }
@@ -94,6 +100,11 @@ public final class ImportAnalysis implements Closeable {
    */
   public Map<String, Long> getFingerprintsByLabel() {
     return Maps.filterKeys(indexes.keys().getFingerprintsByLabel(), StoredGraph::isValidLabel);
+  }
+
+  /** Call it after {@link #analyzeFiles}. */
+  public boolean usesSecret() {
+    return indexes.keys().hasSecret();
   }
 
   @Override

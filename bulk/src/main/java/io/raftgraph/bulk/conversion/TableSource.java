@@ -142,6 +142,12 @@ public final class TableSource implements ImportSource {
         : indexes.keys().getKey(rows.hasher.applyAsLong(row), rows.firstId + rowIndex);
   }
 
+  public boolean hasDerivedKeys() {
+    return rows.hasher != null
+        && layout.element() instanceof TableLayout.EdgeMapping edge
+        && edge.key() == null;
+  }
+
   public boolean lacksTimestamps() {
     return timestamp == null && !hasOnlyVertices();
   }

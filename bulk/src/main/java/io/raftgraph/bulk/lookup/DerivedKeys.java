@@ -1,14 +1,15 @@
 package io.raftgraph.bulk.lookup;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.raftgraph.bulk.input.FieldType;
 import io.raftgraph.bulk.input.InputFile;
 import io.raftgraph.bulk.input.Row;
 import io.raftgraph.bulk.table.Table;
+import java.io.Closeable;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.util.Base64;
 import java.util.Collections;
 import java.util.Locale;
 import java.util.SortedMap;
@@ -17,12 +18,12 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Derives the keys of edges that have no key column. A key is a 56-bit hash of the batch name and
- * the row's fields, and the number of equal rows that precede the row in its import. Changing this
- * derivation would duplicate every edge that is imported again. Reads are thread-safe while no
- * thread writes.
+ * Derives the keys of edges that have no key column. A {@link KeyFormat} encodes a hash of the
+ * batch name and the row's fields, and the number of equal rows that precede the row in its import.
+ * Changing this derivation would duplicate every edge that is imported again. Reads are thread-safe
+ * while no thread writes.
  */
-public final class DerivedKeys implements AutoCloseable {
+public final class DerivedKeys implements Closeable {
   /** The batch of an import that names none. Its name is not hashed. */
   public static final String DEFAULT_BATCH = "default";
 
@@ -33,16 +34,17 @@ public final class DerivedKeys implements AutoCloseable {
   public static final String LEGACY_BATCH = "legacy";
 
   private static final Hasher64 HASHER = Hashing.xxh3_64();
-  private static final int KEY_BYTES = 12;
-
-  /** Separates the keys from those of release 0.1.0, whose number is a row index. */
-  private static final long OCCURRENCE_FLAG = 1L << 39;
 
   /** A group is the rows with equal fields and an equal label. */
   private final MappedLongMap rowCountsByGroup = new MappedLongMap();
 
   private final MappedLongMap occurrencesByRowId = new MappedLongMap();
   private final SortedMap<String, Long> fingerprintsByLabel = new TreeMap<>();
+  private final MappedMultimap storedKeys = new MappedMultimap();
+  private boolean hasStoredKeys;
+  private @Nullable KeyFormat format;
+
+  DerivedKeys() throws IOException {}
 
   /**
    * Returns the hash function for the rows of {@code table}. It depends on neither the column order
@@ -50,10 +52,7 @@ public final class DerivedKeys implements AutoCloseable {
    */
   public static ToLongFunction<Row> createRowHasher(Table table, @Nullable String batch) {
     boolean isExact = !LEGACY_BATCH.equals(batch);
-    long batchHash =
-        batch == null || batch.equals(DEFAULT_BATCH) || batch.equals(LEGACY_BATCH)
-            ? 0
-            : HASHER.hashCharsToLong(batch);
+    long batchHash = hashBatch(batch);
     long[] headerHashes =
         table.headers().stream()
             .mapToLong(header -> HASHER.hashCharsToLong(header.toLowerCase(Locale.ROOT)))
@@ -71,6 +70,12 @@ public final class DerivedKeys implements AutoCloseable {
       }
       return hash << Byte.SIZE;
     };
+  }
+
+  static long hashBatch(@Nullable String batch) {
+    return batch == null || batch.equals(DEFAULT_BATCH) || batch.equals(LEGACY_BATCH)
+        ? 0
+        : HASHER.hashCharsToLong(batch);
   }
 
   public static long getGroup(long rowHash, String label) {
@@ -104,19 +109,38 @@ public final class DerivedKeys implements AutoCloseable {
     return Collections.unmodifiableSortedMap(fingerprintsByLabel);
   }
 
+  /** Makes the row with {@code unsaltedKey} update the edge that has {@code storedKey}. */
+  public void addStoredKey(String unsaltedKey, String storedKey) {
+    storedKeys.addEntry(unsaltedKey, storedKey.getBytes(UTF_8));
+    hasStoredKeys = true;
+  }
+
+  /** Ends the analysis. Until then, {@link #getKey} returns unsalted keys. */
+  public void applyFormat(KeyFormat newFormat) throws IOException {
+    storedKeys.buildTable();
+    format = newFormat;
+  }
+
+  public boolean hasSecret() {
+    return format != null && format.hasSecret();
+  }
+
   public String getKey(long rowHash, long rowId) {
-    long number = OCCURRENCE_FLAG | occurrencesByRowId.getValue(rowId);
-    return Base64.getUrlEncoder()
-        .encodeToString(
-            ByteBuffer.allocate(KEY_BYTES)
-                .putLong(rowHash | (number >>> Integer.SIZE))
-                .putInt((int) number)
-                .array());
+    long occurrence = occurrencesByRowId.getValue(rowId);
+    if (format == null) {
+      return KeyFormat.formatUnsaltedKey(rowHash, occurrence);
+    }
+    byte[] stored =
+        hasStoredKeys
+            ? storedKeys.findFirstValue(KeyFormat.formatUnsaltedKey(rowHash, occurrence))
+            : null;
+    return stored == null ? format.formatKey(rowHash, occurrence) : new String(stored, UTF_8);
   }
 
   @Override
-  public void close() {
+  public void close() throws IOException {
     rowCountsByGroup.close();
     occurrencesByRowId.close();
+    storedKeys.close();
   }
 }

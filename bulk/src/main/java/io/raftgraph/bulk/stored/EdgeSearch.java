@@ -5,6 +5,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.raftgraph.client.RaftGraphClient;
 import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.v1.KeySelector;
 import io.raftgraph.protocol.v1.MaintenanceServiceGrpc;
 import io.raftgraph.protocol.v1.Property;
 import io.raftgraph.protocol.v1.SearchEdgesRequest;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Searches all stored edges of a label, in rounds of one page per shard. The timeout applies to
@@ -36,6 +38,8 @@ public final class EdgeSearch {
   /** Lets the types and the batch of a label without edges share one scan. */
   private final Map<String, Boolean> hasEdgesByLabel = new HashMap<>();
 
+  private record SearchResult(boolean hasEdges, List<Property> properties) {}
+
   EdgeSearch(RaftGraphClient client, Duration timeout) {
     this.client = client;
     this.timeout = timeout;
@@ -43,9 +47,14 @@ public final class EdgeSearch {
 
   public boolean hasEdges(String label) {
     if (!hasEdgesByLabel.containsKey(label)) {
-      searchShards(label, List.of());
+      searchShards(label, List.of(), null);
     }
     return !isKnownToBeEmpty(label);
+  }
+
+  /** Needs feature level 2. */
+  public boolean hasEdges(String label, KeySelector keys) {
+    return !isKnownToBeEmpty(label) && searchShards(label, List.of(), keys).hasEdges;
   }
 
   /** Returns at least one value for each of {@code names} that an edge with {@code label} has. */
@@ -53,7 +62,7 @@ public final class EdgeSearch {
     List<Property> found = new ArrayList<>();
     for (List<String> part : Lists.partition(names, MAX_NAMES_PER_SEARCH)) {
       if (!isKnownToBeEmpty(label)) {
-        found.addAll(searchShards(label, part));
+        found.addAll(searchShards(label, part, null).properties);
       }
     }
     return found;
@@ -64,10 +73,11 @@ public final class EdgeSearch {
   }
 
   /** Ends early once it has found an edge, and a value for each of {@code names}. */
-  private List<Property> searchShards(String label, List<String> names) {
+  private SearchResult searchShards(String label, List<String> names, @Nullable KeySelector keys) {
     List<SearchEdgesRequest.Builder> requests =
         IntStream.range(0, client.getTopology().getShardCount())
             .mapToObj(shard -> SearchEdgesRequest.newBuilder().setShard(shard).setLabel(label))
+            .map(request -> keys == null ? request : request.setKeys(keys))
             .toList();
     Set<String> missingNames = new LinkedHashSet<>(names);
     List<Property> found = new ArrayList<>();
@@ -89,8 +99,10 @@ public final class EdgeSearch {
       }
       requests = requests.stream().filter(request -> !request.getPosition().isEmpty()).toList();
     }
-    hasEdgesByLabel.put(label, hasEdges);
-    return found;
+    if (keys == null || hasEdges) {
+      hasEdgesByLabel.put(label, hasEdges);
+    }
+    return new SearchResult(hasEdges, found);
   }
 
   private SearchEdgesResponse readPage(SearchEdgesRequest request) {

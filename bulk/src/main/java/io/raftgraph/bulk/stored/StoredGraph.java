@@ -1,6 +1,7 @@
 package io.raftgraph.bulk.stored;
 
 import com.google.common.base.Utf8;
+import io.raftgraph.bulk.BulkException;
 import io.raftgraph.client.RaftGraphClient;
 import io.raftgraph.client.stream.ChangeConsumer;
 import io.raftgraph.client.stream.ChangeEvent;
@@ -8,18 +9,25 @@ import io.raftgraph.client.stream.ChangeHandler;
 import io.raftgraph.client.stream.StartPosition;
 import io.raftgraph.protocol.Limits;
 import io.raftgraph.protocol.v1.Change;
+import io.raftgraph.protocol.v1.Edge;
 import io.raftgraph.protocol.v1.Filter;
+import io.raftgraph.protocol.v1.GetImportSecretRequest;
 import io.raftgraph.protocol.v1.GetRequest;
 import io.raftgraph.protocol.v1.GetResponse;
+import io.raftgraph.protocol.v1.MaintenanceServiceGrpc;
 import io.raftgraph.protocol.v1.Property;
 import io.raftgraph.protocol.v1.PutEdge;
 import io.raftgraph.protocol.v1.ScanVerticesRequest;
 import io.raftgraph.protocol.v1.ScanVerticesResponse;
 import io.raftgraph.protocol.v1.SnapshotRow;
+import io.raftgraph.protocol.v1.Step;
+import io.raftgraph.protocol.v1.TraverseRequest;
+import io.raftgraph.protocol.v1.TraverseResponse;
 import io.raftgraph.protocol.v1.Vertex;
 import io.raftgraph.protocol.v1.VertexId;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -36,6 +44,7 @@ public final class StoredGraph {
 
   private static final int MAX_CONCURRENT_READS = 64;
   private static final int SCAN_PAGE_SIZE = 256;
+  private static final int SECRET_FEATURE_LEVEL = 2;
 
   private final RaftGraphClient client;
   private final Duration timeout;
@@ -64,6 +73,48 @@ public final class StoredGraph {
         .stream()
         .flatMap(vertex -> vertex.getProperties().getPropertiesList().stream())
         .toList();
+  }
+
+  /** Returns no bytes below feature level 2, at which a node may not know the request. */
+  public byte[] readImportSecret() {
+    if (client.getTopology().routing().getClusterMap().getFeatureLevel() < SECRET_FEATURE_LEVEL) {
+      return new byte[0];
+    }
+    return client
+        .call(
+            MaintenanceServiceGrpc.getGetImportSecretMethod().toBuilder().setSafe(true).build(),
+            GetImportSecretRequest.getDefaultInstance())
+        .getSecret()
+        .toByteArray();
+  }
+
+  /** Passes the out edges that each of {@code lists} names to {@code consumer}, on this thread. */
+  public void readOutEdges(Stream<PutEdge> lists, Consumer<Edge> consumer) {
+    runConcurrently(
+            lists.map(
+                list ->
+                    TraverseRequest.newBuilder()
+                        .addStart(list.getSource())
+                        .addSteps(Step.newBuilder().addLabels(list.getLabel()))
+                        .setResult(TraverseRequest.Result.EDGES)
+                        .setPageSize(SCAN_PAGE_SIZE)
+                        .build()),
+            request -> client.traverseAsync(request).thenApply(page -> Map.entry(request, page)))
+        .forEach(
+            first -> {
+              TraverseResponse page = first.getValue();
+              page.getEdgesList().forEach(consumer);
+              while (page.hasNextPageToken()) {
+                page =
+                    client.traverse(
+                        first.getKey().toBuilder().setPageToken(page.getNextPageToken()).build());
+                page.getEdgesList().forEach(consumer);
+              }
+              if (page.getListChanged()) {
+                throw new BulkException(
+                    "timestamps of stored edges changed while the import compared them with its rows; nothing was written, so repeat the command");
+              }
+            });
   }
 
   public EdgeSearch getEdgeSearch() {

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param batch null if the command names none
  */
-public record BatchRecorder(RaftGraphClient client, EdgeSearch edges, @Nullable String batch) {
+public record BatchRecorder(
+    RaftGraphClient client, EdgeSearch edges, @Nullable String batch, boolean usesSecret) {
   /** Throws if the rows with {@code label} need a batch name and have none. */
   public void recordBatch(String label, long fingerprint) {
     RecordImportBatchResponse response = sendRequest(label, fingerprint);
@@ -34,6 +35,7 @@ public record BatchRecorder(RaftGraphClient client, EdgeSearch edges, @Nullable 
         RecordImportBatchRequest.newBuilder()
             .setLabel(label)
             .setBatch(Objects.requireNonNullElse(batch, ""))
+            .setUsesSecret(usesSecret)
             .setFingerprint(fingerprint | 1)
             .setLabelHasEdges(batch == null && edges.hasEdges(label))
             .build());
@@ -44,8 +46,7 @@ public record BatchRecorder(RaftGraphClient client, EdgeSearch edges, @Nullable 
         the label %s %s, and rows without a key do not show whether they are stored. Nothing was written.
           If all rows are new edges, add --batch with a new name, such as today's date.
           If the files overlap an earlier import, add --batch with its name; equal rows are then stored once.
-          That name is %s if the import had no --batch, or %s if release 0.2.0 or 0.3.0 ran it.
-          Every batch doubles the rows that release 0.1.0 imported or --equal-values matched, so delete those edges first."""
+          That name is %s if the import had no --batch, or %s if release 0.1.0, 0.2.0 or 0.3.0 ran it."""
         .formatted(
             quoteText(label),
             batches.isEmpty()

@@ -155,7 +155,10 @@ public final class ImportCommand implements Callable<Integer> {
       if (client != null && graph != null) {
         analysis
             .getFingerprintsByLabel()
-            .forEach(new BatchRecorder(client, graph.getEdgeSearch(), mapping.batch)::recordBatch);
+            .forEach(
+                new BatchRecorder(
+                        client, graph.getEdgeSearch(), mapping.batch, analysis.usesSecret())
+                    ::recordBatch);
         if (mapping.batch == null && !analysis.getFingerprintsByLabel().isEmpty()) {
           errorOutput.println(
               "note: each row without a key becomes its own edge with a derived key. For links that requests name without a key, use --empty-key.");

@@ -18,12 +18,15 @@ import io.raftgraph.graph.store.RowCursor;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.Limits;
 import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.v1.KeySelector;
 import io.raftgraph.protocol.v1.Property;
 import io.raftgraph.protocol.v1.SearchEdgesRequest;
 import io.raftgraph.protocol.v1.SearchEdgesResponse;
 import io.raftgraph.protocol.wire.MalformedDataException;
+import java.util.Arrays;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -36,6 +39,7 @@ public final class EdgeSearchPage {
   /** Well below the time after which a call is sent again. */
   private static final long PAGE_DURATION_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
+  private static final int KEY_SELECTOR_FEATURE_LEVEL = 2;
   private static final int MAX_NAME_COUNT = 1024;
   private static final int ROW_OVERHEAD_BYTES = 64;
   private static final int MAX_SLICE_BYTES = 16 << 10;
@@ -45,6 +49,7 @@ public final class EdgeSearchPage {
   private final Caller caller;
   private final Slice label;
   private final Set<Slice> names;
+  private final Predicate<Slice> keyFilter;
   private final long endNs;
   private final PropertyReader property = new PropertyReader();
   private final SearchEdgesResponse.Builder response = SearchEdgesResponse.newBuilder();
@@ -56,6 +61,7 @@ public final class EdgeSearchPage {
     term = leader.getTerm();
     label = Slice.of(request.getLabel());
     names = request.getPropertiesList().stream().map(Slice::of).collect(Collectors.toSet());
+    keyFilter = request.hasKeys() ? createKeyFilter(request.getKeys()) : _ -> true;
     position = request.getPosition().toByteArray();
     endNs = leader.getLoop().getNowNs() + PAGE_DURATION_NS;
   }
@@ -81,6 +87,10 @@ public final class EdgeSearchPage {
       throw FieldChecks.createInvalidError(
           "properties", "must have at most " + MAX_NAME_COUNT + " names");
     }
+    if (request.hasKeys() && loop.getTopology().getFeatureLevel() < KEY_SELECTOR_FEATURE_LEVEL) {
+      throw FieldChecks.createInvalidError(
+          "keys", "needs feature level " + KEY_SELECTOR_FEATURE_LEVEL);
+    }
     ShardCall call =
         ShardCall.of(
             output -> output.writeMessage(request),
@@ -89,6 +99,20 @@ public final class EdgeSearchPage {
     int shard = loop.getTopology().checkShard(request.getShard());
     loop.getCalls()
         .callLeader(shard, MessageType.SEARCH_EDGES, loop.getNowNs() + CALL_TIMEOUT_NS, call);
+  }
+
+  private static Predicate<Slice> createKeyFilter(KeySelector keys) {
+    byte[] prefix = keys.getPrefixBytes().toByteArray();
+    byte[] excludedPrefix = keys.getExcludedPrefixBytes().toByteArray();
+    return key ->
+        (keys.hasLength() && key.length() == keys.getLength())
+            || (keys.hasPrefix() && hasPrefix(key, prefix) && !hasPrefix(key, excludedPrefix));
+  }
+
+  private static boolean hasPrefix(Slice key, byte[] prefix) {
+    return key.length() >= prefix.length
+        && Arrays.equals(
+            key.array(), key.offset(), key.offset() + prefix.length, prefix, 0, prefix.length);
   }
 
   private void runSlice() {
@@ -114,7 +138,9 @@ public final class EdgeSearchPage {
     boolean hasRow = true;
     for (int byteCount = 0; byteCount < MAX_SLICE_BYTES && hasRow && !hasMatch(); ) {
       hasRow = row.next();
-      byteCount += ROW_OVERHEAD_BYTES + (hasRow && !row.isVertex() ? readEdge(row) : 0);
+      byteCount +=
+          ROW_OVERHEAD_BYTES
+              + (hasRow && !row.isVertex() && keyFilter.test(row.key()) ? readEdge(row) : 0);
     }
     position = hasRow ? row.getPosition() : new byte[0];
     if (hasRow && !hasMatch() && leader.getLoop().getNowNs() < endNs) {

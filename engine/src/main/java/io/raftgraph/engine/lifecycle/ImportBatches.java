@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ImportBatches {
   private static final String DEFAULT_BATCH = "default";
+  private static final int SECRET_FEATURE_LEVEL = 2;
   private static final int MAX_NAME_COUNT = 10;
   private static final long TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
 
@@ -75,6 +76,12 @@ public final class ImportBatches {
             RecordImportBatchRequest.class,
             (request, context) -> {
               checkRequest(request);
+              if (!request.getUsesSecret()
+                  && loop.getTopology().getFeatureLevel() >= SECRET_FEATURE_LEVEL) {
+                throw FieldChecks.createInvalidError(
+                    "uses_secret",
+                    "must be true since admin finalize; repeat the import with the cluster's release of raftgraph");
+              }
               new ImportBatches(loop, request, context).readRecord();
             });
   }

@@ -1,15 +1,20 @@
 package io.raftgraph.testing.bulk;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.raftgraph.client.Elements;
 import io.raftgraph.client.Mutations;
 import io.raftgraph.protocol.v1.Edge;
+import io.raftgraph.protocol.v1.MaintenanceServiceGrpc;
+import io.raftgraph.protocol.v1.Mutation;
+import io.raftgraph.protocol.v1.RecordImportBatchRequest;
 import io.raftgraph.protocol.v1.Step;
 import io.raftgraph.protocol.v1.TraverseRequest;
 import io.raftgraph.protocol.v1.VertexId;
-import io.raftgraph.testing.ExpectedFailure;
+import io.raftgraph.server.json.ProtoJson;
 import io.raftgraph.testing.process.CommandResult;
 import io.raftgraph.testing.process.TestCluster;
 import java.io.IOException;
@@ -142,7 +147,7 @@ class BatchImportIT {
   }
 
   @Test
-  void refusalSaysThatNoBatchHasTheKeysOfRelease010() {
+  void refusalNamesTheBatchOfRelease010() {
     cluster
         .getClient()
         .write(Mutations.putEdge(ANN, "mailed", BOB, KEY_OF_RELEASE_0_1, 0, Map.of()));
@@ -151,15 +156,70 @@ class BatchImportIT {
   }
 
   @Test
-  @ExpectedFailure("--batch doubles the rows that release 0.1.0 imported or --equal-values matched")
   void legacyBatchDoesNotDoubleARowOfRelease010() {
     cluster
         .getClient()
         .write(Mutations.putEdge(ANN, "posted", BOB, KEY_OF_RELEASE_0_1, 0, Map.of("amount", 900)));
 
-    importEdges("posted", "a.csv", ROW_OF_RELEASE_0_1, "--batch=legacy");
+    importEdges("posted", "a.csv", ROW_OF_RELEASE_0_1, "--batch=legacy").requireSuccess();
 
     assertThat(readEdges("posted")).hasSize(1);
+    for (int run = 0; run < 2; run++) {
+      importEdges("posted", "a.csv", ROW_OF_RELEASE_0_1 + "ann,bob,900\n", "--batch=legacy")
+          .requireSuccess();
+      assertThat(readEdges("posted")).hasSize(2);
+    }
+  }
+
+  @Test
+  void legacyBatchRefusesARowThatEqualsAnEdgeWithAnotherKey() {
+    cluster
+        .getClient()
+        .write(Mutations.putEdge(ANN, "matched", BOB, "t1", 0, Map.of("amount", 900)));
+
+    assertThat(importEdges("matched", "a.csv", ROW_OF_RELEASE_0_1, "--batch=legacy").errorOutput())
+        .contains("a.csv:2: ", "--equal-values");
+    assertThat(readEdges("matched")).hasSize(1);
+  }
+
+  @Test
+  void newRowHasASaltedKeyAndARowOfRelease040KeepsItsOwn() {
+    List<String> unsaltedKeys =
+        importEdges("called", "a.csv", EVENING, "--batch=monday", "--dry-run", "--preview=2")
+            .output()
+            .lines()
+            .filter(line -> line.startsWith("{"))
+            .map(
+                line ->
+                    ProtoJson.parse(line.getBytes(UTF_8), Mutation.newBuilder())
+                        .getPutEdge()
+                        .getKey())
+            .toList();
+    cluster
+        .getClient()
+        .write(Mutations.putEdge(ANN, "called", BOB, unsaltedKeys.getFirst(), 0, Map.of()));
+
+    for (int run = 0; run < 2; run++) {
+      importEdges("called", "a.csv", EVENING, "--batch=monday").requireSuccess();
+      assertThat(readEdges("called"))
+          .extracting(Edge::getKey)
+          .hasSize(2)
+          .contains(unsaltedKeys.getFirst())
+          .noneMatch(key -> key.contains(unsaltedKeys.getLast().substring(0, 8)));
+    }
+  }
+
+  @Test
+  void importThatLacksTheSecretIsRefused() {
+    RecordImportBatchRequest request =
+        RecordImportBatchRequest.newBuilder().setLabel("dated").setBatch("monday").build();
+
+    assertThatThrownBy(
+            () ->
+                cluster
+                    .getClient()
+                    .call(MaintenanceServiceGrpc.getRecordImportBatchMethod(), request))
+        .hasMessageContaining("uses_secret");
   }
 
   @Test
@@ -226,6 +286,17 @@ class BatchImportIT {
         assertRefused(runImport(copy, "copied", file), "already has edges");
         assertThat(runImport(copy, "copied", file, "--batch=default").requireSuccess().output())
             .contains("0 created, 0 updated, 1 unchanged");
+        Path longer =
+            Files.writeString(
+                directory.resolve("longer.csv"), MORNING + "ann,bob,2.80\nann,bob,5.10\n");
+        assertThat(runImport(copy, "copied", longer, "--batch=default").requireSuccess().output())
+            .contains("2 created, 0 updated, 1 unchanged");
+        assertThat(runImport(copy, "copied", longer, "--batch=default").requireSuccess().output())
+            .contains("0 created, 0 updated, 3 unchanged");
+        Path edited =
+            Files.writeString(directory.resolve("edited.csv"), "from,to,fare\nann,bob,7.70\n");
+        assertThat(runImport(copy, "copied", edited, "--batch=default").errorOutput())
+            .contains("another cluster imported");
       }
     }
   }

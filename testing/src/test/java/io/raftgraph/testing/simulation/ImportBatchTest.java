@@ -94,6 +94,7 @@ final class ImportBatchTest {
   private static RecordImportBatchRequest createRequest(
       String label, String batch, long fingerprint) {
     return RecordImportBatchRequest.newBuilder()
+        .setUsesSecret(true)
         .setLabel(label)
         .setBatch(batch)
         .setFingerprint(fingerprint)
