@@ -40,6 +40,11 @@ between the start of the cascade and its step. A mutation with `expected_version
 two statements that both settled one edge, so an edge that has vanished is a conflict too: the condition counts the edges that the transaction does
 not delete in another way, and `ReturnedEdges` covers the time before the cascade's own read.
 
+A second tester (model) then found two gaps. A list of in edges that omitted the written vertex was not repeated; `InListSummary` now selects that
+vertex's edges to all such targets. And the source's shard can update an in edge after the target's shard has checked the condition, so both succeeded.
+No condition in one shard can prevent that. An in edge whose values the statement has used is now deleted at its source, which makes the transaction non-atomic.
+Doing so for every matched in edge would have refused `MATCH (u {key: $k})-[:owns]->(c) DETACH DELETE c`.
+
 ## Batches
 
 Keeping every version for the whole statement was the obvious fix. It would make `MATCH (a:account) CALL (a) { SET a.tier = 1 } IN TRANSACTIONS`
@@ -51,7 +56,7 @@ The version counts only if the statement has read the vertex's edges or all its 
 | Statement | Cost |
 |---|---|
 | Changes a vertex | One batched read of the vertices that it expands and has not read yet. One more expansion if it has read a written vertex's out edges at their targets |
-| Changes edges | 48 bytes of its memory limit per edge that a read returns, so about a million edges, or a third of that with `DETACH DELETE`. `COUNT {}` reads the edges instead of the degree |
+| Changes edges | About 500 bytes per vertex at which a read returns an edge, 24 if it returns none, and 48 bytes per returned edge, or 200 with `DETACH DELETE`. So 64 MiB hold a million edges of one hub, or about 60,000 vertices with one edge each. Reads inside `IN TRANSACTIONS` count per batch. `COUNT {}` reads the edges instead of the degree |
 | `DETACH DELETE` after a match of the vertex's edges | Refused if the matched lists have more than 32,768 edges |
 | Writes with `consistency: FOLLOWER` | Uses leader reads |
 | A keyed `MERGE` of a payment, as in the manual | No further request |

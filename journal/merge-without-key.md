@@ -55,6 +55,10 @@ The keys alone left three races.
 | A replicated lock record | Needs a cleanup after crashes |
 | **A lock in the leader's memory, which the final put must still hold** | Losing it only fails its holder, so it needs no log record. `LockRequests` has the protocol |
 
+The first version expected the version of each occupant, and a tester (model) starved 98 of 100 merges by updating a parallel edge. Existence alone
+would miss an occupant that is deleted and merged again. The check is now that one property which differs from the pattern has kept its value.
+A merge that scans searches its keys first, because a second scan halved the limit on scanned vertices.
+
 Only a merge that creates an undirected edge, several edges, or a path with a keyless node takes a lock. That costs one commit, and a second if it must
 check an edge in another shard. A change of leader in between fails the transaction.
 
@@ -63,7 +67,7 @@ check an edge in another shard. A change of leader in between fails the transact
 An unsalted hash let whoever read a key test a guess of the properties, also after their erasure. Keys now come from an HMAC with a secret in the
 metadata group (`ClusterSecret`), which the first keyless merge creates. It was first thought that restores must keep it. They do, but need not: a key
 only has to be equal among concurrent merges, and a match finds the element under any key. Below feature level 2 the keys stay as in 0.4.0, whose nodes
-may merge the same pattern.
+may merge the same pattern. A commit with such keys fails once its node has seen level 2. Nodes see it a moment apart, and two merges within that moment can still both commit.
 
 ## What remains
 

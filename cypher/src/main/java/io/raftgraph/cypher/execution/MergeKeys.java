@@ -150,7 +150,7 @@ final class MergeKeys {
           }
           Vertex stored = reader.findVertex(id);
           boolean exists = stored != null;
-          guard.addRead(id, stored == null ? 0 : stored.version());
+          guard.addRead(id, stored, expected);
           if (exists && hasProperties(id, expected)) {
             matchingVerticesBySlot.put(create.slot(), id);
           }
@@ -232,7 +232,7 @@ final class MergeKeys {
         key -> {
           EdgeId id = new EdgeId(first.source(), first.label(), first.target(), key);
           Edge edge = hasNewEndpoint ? null : reader.findEdges(List.of(id)).get(id);
-          guard.addRead(id, edge == null ? 0 : edge.version());
+          guard.addRead(id, edge, expected);
           if (edge != null && hasProperties(edge, expected)) {
             matches.add(id);
           }

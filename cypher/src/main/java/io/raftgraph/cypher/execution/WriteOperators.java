@@ -71,6 +71,8 @@ final class WriteOperators {
         elements.size() > 1 || (merge.onCreate().isEmpty() && merge.onMatch().isEmpty());
     List<Creation> creations =
         merge.creation().stream().map(update -> compileCreation(update, mayExist, terms)).toList();
+    // Choosing the keys in vain costs less than a second scan.
+    boolean isScanning = step.match().stream().anyMatch(Step.Scan.class::isInstance);
     Action onCreate = compileUpdates(merge.onCreate(), terms);
     Action onMatch = compileUpdates(merge.onMatch(), terms);
     return createEager(
@@ -79,12 +81,14 @@ final class WriteOperators {
           for (Row row : input) {
             int firstIndex = output.getRows().size();
             Sink collector = found -> output.add(new Row(found.slots(), row.group()));
-            match.run(execution, List.of(row), collector);
+            if (!isScanning) {
+              match.run(execution, List.of(row), collector);
+            }
             MergeKeys keys =
                 output.getRows().size() == firstIndex
                     ? new MergeKeys(elements, row.slots(), execution)
                     : null;
-            if (keys != null && keys.needsSecondMatch()) {
+            if (keys != null && (isScanning || keys.needsSecondMatch())) {
               match.run(execution, List.of(row), collector);
             }
             List<Row> matches = output.getRows().subList(firstIndex, output.getRows().size());

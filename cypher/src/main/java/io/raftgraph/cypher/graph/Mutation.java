@@ -28,11 +28,14 @@ public sealed interface Mutation {
         || this instanceof LockPattern);
   }
 
+  /** An element has {@code version}, or if there is a {@code condition}, exists and meets it. */
+  record ExpectedState(long version, @Nullable Condition condition) {}
+
   /** A condition of a vertex's put in the same shard. */
-  record CheckVertex(VertexId id, long expectedVersion) implements Mutation {}
+  record CheckVertex(VertexId id, ExpectedState expected) implements Mutation {}
 
   /** A condition of an edge's put in the same shard. */
-  record CheckEdge(EdgeId id, long expectedVersion) implements Mutation {}
+  record CheckEdge(EdgeId id, ExpectedState expected) implements Mutation {}
 
   /**
    * Evaluates {@code checks} before any change, and then keeps other commits with the same {@code

@@ -1,5 +1,6 @@
 package io.raftgraph.cypher.transaction;
 
+import io.raftgraph.cypher.value.EdgeId;
 import io.raftgraph.cypher.error.CypherException;
 import io.raftgraph.cypher.error.ErrorKind;
 import io.raftgraph.cypher.graph.Expansion;
@@ -21,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The stored edges of one vertex in a {@code DETACH DELETE}. They are written without a mutation of
  * their own, so the vertex's mutation gets a condition on the lists that the statement has read.
+ * Another shard can still update an in edge until the cascade arrives there, so one whose values the
+ * statement depends on gets its own mutation.
  */
 final class Detachment {
   private final VertexId vertex;
@@ -113,12 +116,22 @@ final class Detachment {
     for (Edge edge : edges) {
       if (condition.selects(vertex, edge.id())) {
         validator.checkEdge(edge.id(), edge);
+        if (needsMutation(edge.id())) {
+          buffer.putEdge(edge.id(), edge.version(), null, edge.id().key().length());
+        }
         edgeCount += buffer.edges.containsKey(edge.id()) || buffer.isDeleted(edge.id()) ? 0 : 1;
         maxVersionsByShard.merge(
             graph.graph().getShard(edge.id().source()), edge.version(), Math::max);
       }
     }
     return condition.withMinEdgeCount(edgeCount);
+  }
+
+  private boolean needsMutation(EdgeId id) {
+    return !id.source().equals(vertex)
+        && !graph.graph().hasOneShard()
+        && !buffer.edges.containsKey(id)
+        && readSets.stream().anyMatch(reads -> reads.usesValuesOf(id));
   }
 
   private Expansion createExpansion(Direction selectedDirection, Set<String> selectedLabels) {

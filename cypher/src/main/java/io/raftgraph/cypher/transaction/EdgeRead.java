@@ -11,6 +11,7 @@ final class EdgeRead {
 
   final Expansion expansion;
   final Expansion.Source source;
+  final boolean hasInHalves;
   private final long number;
   private long edgeCount;
 
@@ -19,10 +20,11 @@ final class EdgeRead {
 
   private boolean isComplete;
 
-  EdgeRead(long number, Expansion expansion, Expansion.Source source) {
+  EdgeRead(long number, Expansion expansion, EdgeReads.Selection selection) {
     this.number = number;
     this.expansion = expansion;
-    this.source = source;
+    source = selection.source();
+    hasInHalves = selection.hasInHalves();
   }
 
   void countEdge(Edge edge) {

@@ -1,5 +1,6 @@
 package io.raftgraph.cypher.transaction;
 
+import io.raftgraph.cypher.graph.TimeWindow;
 import static io.raftgraph.cypher.transaction.ElementHashes.ENTRY_BYTES;
 import static io.raftgraph.cypher.transaction.ElementHashes.MISSING;
 import static io.raftgraph.cypher.transaction.ElementHashes.hashEdge;
@@ -38,7 +39,13 @@ final class EdgeReads {
       Set<String> labels,
       Set<String> neighborLabels,
       List<Condition> conditions,
-      boolean hasInHalves) {}
+      boolean hasInHalves) {
+    Selection withVertex(VertexId vertex) {
+      return new Selection(
+          new Expansion.Source(vertex, source.neighbor(), source.window()),
+          direction, labels, neighborLabels, conditions, hasInHalves);
+    }
+  }
 
   /** An edge that {@code read} has returned at its target. */
   private record InHalf(EdgeRead read, long edgeHash) {}
@@ -47,6 +54,9 @@ final class EdgeReads {
 
   /** The reads without a neighbor, by their vertex. */
   private final Map<VertexId, List<EdgeRead>> listReads = new HashMap<>();
+
+  private final EmptyReads emptyReads = new EmptyReads();
+  private final InListSummary inLists = new InListSummary();
 
   /** The reads with a neighbor, by each of their two vertices. */
   private final Map<VertexId, List<EdgeRead>> pairReads = new HashMap<>();
@@ -66,6 +76,8 @@ final class EdgeReads {
   private final Long2LongHashMap committedVersions = new Long2LongHashMap(MISSING);
 
   private final Set<String> conditionNames = new HashSet<>();
+  private final Set<String> labelsWithUsedValues = new HashSet<>();
+  private boolean usesAllValues;
 
   /** Stays empty unless {@link #countsReturnedEdges}. */
   private final ReturnedEdges returnedEdges = new ReturnedEdges(this::retainBytes);
@@ -86,16 +98,36 @@ final class EdgeReads {
       return earlier;
     }
     Expansion.Source source = selection.source();
-    EdgeRead read = new EdgeRead(++readCount, expansion, source);
+    EdgeRead read = new EdgeRead(++readCount, expansion, selection);
     lastReads.put(selection, read);
     retainBytes(READ_BYTES);
-    expansion.edgeConditions().forEach(condition -> conditionNames.add(condition.property()));
+    addSelection(selection);
     VertexId neighbor = source.neighbor();
     addToList(neighbor == null ? listReads : pairReads, source.vertex(), read);
     if (neighbor != null && !neighbor.equals(source.vertex())) {
       addToList(pairReads, neighbor, read);
     }
     return read;
+  }
+
+  /** Adds a complete read without a result. */
+  void addEmptyRead(Expansion expansion, Selection selection) {
+    if (emptyReads.tryAdd(expansion, selection)) {
+      retainBytes(ENTRY_BYTES / 2);
+      addSelection(selection);
+    } else {
+      beginRead(expansion, selection).finish();
+    }
+  }
+
+  /** Records that the statement depends on the values of edges with {@code labels}, or with any. */
+  void useValues(Set<String> labels) {
+    usesAllValues |= labels.isEmpty();
+    labelsWithUsedValues.addAll(labels);
+  }
+
+  boolean usesValuesOf(EdgeId id) {
+    return (usesAllValues || labelsWithUsedValues.contains(id.label())) && couldHaveSeen(id);
   }
 
   /** With {@code isInHalf}, the edge is also among the {@link #findInHalfReads} of its source. */
@@ -145,7 +177,7 @@ final class EdgeReads {
   }
 
   boolean isEmpty() {
-    return readCount == 0 && lookedUpVersions.isEmpty();
+    return readCount == 0 && emptyReads.isEmpty() && lookedUpVersions.isEmpty();
   }
 
   boolean couldHaveSeen(EdgeId id) {
@@ -182,7 +214,7 @@ final class EdgeReads {
 
   /** Returns the reads that name {@code vertex} as their own vertex or as the neighbor. */
   Stream<EdgeRead> findReads(VertexId vertex) {
-    return Stream.concat(getList(listReads, vertex).stream(), getList(pairReads, vertex).stream());
+    return Stream.concat(findListReads(vertex), getList(pairReads, vertex).stream());
   }
 
   /**
@@ -202,18 +234,43 @@ final class EdgeReads {
     return edgeHashesByRead;
   }
 
+  InListSummary getInLists() {
+    return inLists;
+  }
+
+  /** Returns whether the reads in {@link #getInLists} agree with {@code stored}. */
+  boolean agreesAtTarget(Edge stored) {
+    long edgeHash = hashEdge(stored.id());
+    return findListReads(stored.id().target())
+        .filter(read -> read.hasInHalves && !read.source.vertex().equals(stored.id().source()))
+        .allMatch(read -> agreesOrHasCommitted(read, edgeHash, stored));
+  }
+
   void releaseMemory() {
     budget.release(sizeBytes);
+  }
+
+  private void addSelection(Selection selection) {
+    selection.conditions().forEach(condition -> conditionNames.add(condition.property()));
+    if (!selection.conditions().isEmpty() || !selection.source().window().equals(TimeWindow.ALL)) {
+      useValues(selection.labels());
+    }
+    if (selection.hasInHalves() && selection.source().neighbor() == null) {
+      inLists.addRead(selection);
+    }
+  }
+
+  private Stream<EdgeRead> findListReads(VertexId vertex) {
+    return Stream.concat(
+        getList(listReads, vertex).stream(), emptyReads.findReads(vertex).stream());
   }
 
   private Stream<EdgeRead> findReads(EdgeId id) {
     List<EdgeRead> atSource = getList(pairReads, id.source());
     List<EdgeRead> atTarget = getList(pairReads, id.target());
-    return Stream.of(
-            getList(listReads, id.source()),
-            getList(listReads, id.target()),
-            atSource.size() <= atTarget.size() ? atSource : atTarget)
-        .flatMap(List::stream)
+    return Stream.concat(
+            Stream.concat(findListReads(id.source()), findListReads(id.target())),
+            (atSource.size() <= atTarget.size() ? atSource : atTarget).stream())
         .filter(
             read -> {
               budget.countSteps(1);

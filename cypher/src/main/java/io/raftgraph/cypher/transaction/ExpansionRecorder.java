@@ -40,9 +40,10 @@ final class ExpansionRecorder {
   /** Records that the sources before {@code endIndex} have no further edge. */
   void finishSourcesBefore(int endIndex) {
     while (sourceIndex < endIndex) {
-      EdgeRead read = beginRead();
-      if (read != null) {
-        read.finish();
+      if (current != null) {
+        current.finish();
+      } else if (isRecorded()) {
+        reads.addEmptyRead(expansion, createSelection());
       }
       skipSourcesBefore(sourceIndex + 1);
     }
@@ -55,19 +56,24 @@ final class ExpansionRecorder {
   }
 
   private @Nullable EdgeRead beginRead() {
-    if (current == null && (targets.hasEdges() || recordsInHalves())) {
-      current =
-          reads.beginRead(
-              expansion,
-              new EdgeReads.Selection(
-                  expansion.sources().get(sourceIndex),
-                  expansion.direction(),
-                  expansion.labels(),
-                  expansion.neighborLabels(),
-                  expansion.edgeConditions(),
-                  recordsInHalves()));
+    if (current == null && isRecorded()) {
+      current = reads.beginRead(expansion, createSelection());
     }
     return current;
+  }
+
+  private EdgeReads.Selection createSelection() {
+    return new EdgeReads.Selection(
+        expansion.sources().get(sourceIndex),
+        expansion.direction(),
+        expansion.labels(),
+        expansion.neighborLabels(),
+        expansion.edgeConditions(),
+        recordsInHalves());
+  }
+
+  private boolean isRecorded() {
+    return targets.hasEdges() || recordsInHalves();
   }
 
   private boolean recordsInHalves() {

@@ -264,6 +264,9 @@ public final class GraphReader {
   public Object getProperty(Object element, String name) {
     if (element instanceof Edge edge) {
       Edge current = getCurrent(edge);
+      if (targets.hasDetachedVertices() && !name.equals(DataMapping.KEY)) {
+        validator.listEdgeReads().forEach(reads -> reads.useValues(Set.of(edge.id().label())));
+      }
       return switch (name) {
         case DataMapping.KEY ->
             noteHidden(current.properties(), name, DataMapping.toKeyValue(edge.id().key()));

@@ -38,19 +38,26 @@ record InHalfCheck(EdgeReads reads, StoredGraph graph) {
   /** The versions of {@code sources} must have been read. */
   void checkSources(Collection<VertexId> sources) {
     Map<Filter, List<Comparison>> comparisons = new LinkedHashMap<>();
+    List<VertexId> omittedSources = new ArrayList<>();
     for (VertexId source : sources) {
-      reads
-          .findInHalfReads(source)
-          .forEach(
-              (read, edgeHashes) -> {
-                if (!graph.incarnations().hasEnded(read.source.vertex())) {
-                  comparisons
-                      .computeIfAbsent(
-                          new Filter(read.expansion.labels(), read.expansion.edgeConditions()),
-                          _ -> new ArrayList<>())
-                      .add(new Comparison(source, read, edgeHashes));
-                }
-              });
+      Map<EdgeRead, Set<Long>> edgeHashesByRead = reads.findInHalfReads(source);
+      edgeHashesByRead.forEach(
+          (read, edgeHashes) -> {
+            if (!graph.incarnations().hasEnded(read.source.vertex())) {
+              comparisons
+                  .computeIfAbsent(
+                      new Filter(read.expansion.labels(), read.expansion.edgeConditions()),
+                      _ -> new ArrayList<>())
+                  .add(new Comparison(source, read, edgeHashes));
+            }
+          });
+      if (edgeHashesByRead.keySet().stream().filter(read -> read.source.neighbor() == null).count()
+          < reads.getInLists().getReadCount()) {
+        omittedSources.add(source);
+      }
+    }
+    for (int start = 0; start < omittedSources.size(); start += BATCH_SIZE) {
+      checkOmitted(omittedSources.subList(start, Math.min(omittedSources.size(), start + BATCH_SIZE)));
     }
     comparisons.forEach(
         (filter, all) -> {
@@ -58,6 +65,13 @@ record InHalfCheck(EdgeReads reads, StoredGraph graph) {
             checkBatch(filter, all.subList(start, Math.min(all.size(), start + BATCH_SIZE)));
           }
         });
+  }
+
+  /** Checks the reads of whole lists that have returned no edge of {@code sources}. */
+  private void checkOmitted(List<VertexId> sources) {
+    graph.visitEdges(
+        reads.getInLists().createExpansion(sources, reads.getConditionNames()),
+        match -> requireAgreement(reads.agreesAtTarget(match.edge())));
   }
 
   private void checkBatch(Filter filter, List<Comparison> batch) {

@@ -1,5 +1,12 @@
 package io.raftgraph.cypher.transaction;
 
+import static java.util.Objects.requireNonNull;
+import java.util.TreeSet;
+import io.raftgraph.cypher.value.Comparisons;
+import io.raftgraph.cypher.value.Edge;
+import io.raftgraph.cypher.graph.Vertex;
+import io.raftgraph.cypher.graph.DataMapping;
+import io.raftgraph.cypher.graph.Condition;
 import static io.raftgraph.cypher.transaction.StoredGraph.toStored;
 
 import io.raftgraph.cypher.graph.Graph;
@@ -17,21 +24,51 @@ import org.jspecify.annotations.Nullable;
 /**
  * The elements that one {@code MERGE} has read to choose its keys, and those that it has created. A
  * concurrent one chooses the same keys only while the former are unchanged, so the commit checks
- * them. A version of 0 means that the element was absent.
+ * them.
  */
 public final class MergeGuard {
-  private final Map<VertexId, Long> readVertices = new LinkedHashMap<>();
-  private final Map<EdgeId, Long> readEdges = new LinkedHashMap<>();
+  private static final Mutation.ExpectedState ABSENT = new Mutation.ExpectedState(0, null);
+  private static final int MAX_VALUE_LENGTH = 128;
+
+  private final Map<VertexId, Mutation.ExpectedState> readVertices = new LinkedHashMap<>();
+  private final Map<EdgeId, Mutation.ExpectedState> readEdges = new LinkedHashMap<>();
   private final Set<VertexId> newVertices = new LinkedHashSet<>();
   private final Set<EdgeId> newEdges = new LinkedHashSet<>();
   private @Nullable Long lockName;
 
-  public void addRead(VertexId id, long version) {
-    readVertices.putIfAbsent(id, version);
+  /** {@code stored} is null if it was absent, and {@code pattern} has the merged properties. */
+  public void addRead(VertexId id, @Nullable Vertex stored, Map<String, Object> pattern) {
+    readVertices.putIfAbsent(
+        id, stored == null ? ABSENT : selectState(stored.version(), stored.properties(), pattern));
   }
 
-  public void addRead(EdgeId id, long version) {
-    readEdges.putIfAbsent(id, version);
+  public void addRead(EdgeId id, @Nullable Edge stored, Map<String, Object> pattern) {
+    readEdges.putIfAbsent(
+        id, stored == null ? ABSENT : selectState(stored.version(), stored.properties(), pattern));
+  }
+
+  /**
+   * An occupant may change, as long as it exists and does not become a match. So if it can, this
+   * expects only one property that differs from {@code pattern}.
+   */
+  private static Mutation.ExpectedState selectState(
+      long version, Map<String, Object> stored, Map<String, Object> pattern) {
+    Condition condition = null;
+    for (String name : new TreeSet<>(pattern.keySet())) {
+      Object value = stored.get(name);
+      if (name.equals(DataMapping.KEY) || name.equals(DataMapping.TIMESTAMP)) {
+        continue;
+      }
+      if (value == null) {
+        return new Mutation.ExpectedState(0, new Condition(name, Condition.Relation.EXISTS, false));
+      }
+      if (StorableValues.isScalar(value)
+          && value.toString().length() <= MAX_VALUE_LENGTH
+          && Comparisons.evaluateEquality(value, requireNonNull(pattern.get(name))).equals(false)) {
+        condition = new Condition(name, Condition.Relation.EQ, value);
+      }
+    }
+    return new Mutation.ExpectedState(condition == null ? version : 0, condition);
   }
 
   public void addNew(VertexId id) {
@@ -62,9 +99,9 @@ public final class MergeGuard {
         continue;
       }
       readVertices.forEach(
-          (id, version) -> {
+          (id, state) -> {
             if (!buffer.vertices.containsKey(id) && graph.getShard(id) == graph.getShard(created)) {
-              conditions.add(new Mutation.CheckVertex(toStored(id), version));
+              conditions.add(new Mutation.CheckVertex(toStored(id), state));
             }
           });
     }
@@ -72,7 +109,7 @@ public final class MergeGuard {
     for (EdgeId id : newEdges) {
       WriteBuffer.EdgeChange change = buffer.edges.get(id);
       if (change != null && !buffer.isDeleted(id)) {
-        created.add(new Mutation.CheckEdge(toStored(id), change.storedVersion));
+        created.add(new Mutation.CheckEdge(toStored(id), new Mutation.ExpectedState(change.storedVersion, null)));
       }
     }
     if (!created.isEmpty()) {
@@ -84,19 +121,24 @@ public final class MergeGuard {
       List<Mutation.CheckEdge> created, WriteBuffer buffer, Graph graph, Set<Mutation> conditions) {
     List<Mutation.CheckEdge> checks = new ArrayList<>();
     readEdges.forEach(
-        (id, version) -> {
+        (id, state) -> {
           if (!buffer.edges.containsKey(id) && !buffer.isDeleted(id)) {
-            checks.add(new Mutation.CheckEdge(toStored(id), version));
+            checks.add(new Mutation.CheckEdge(toStored(id), state));
           }
         });
+    Long name = graph.hasOneShard() ? null : lockName;
     for (Mutation.CheckEdge check : checks) {
+      if (name != null && check.expected().equals(ABSENT)) {
+        // A merge that takes this key needs the lock.
+        continue;
+      }
       int shard = graph.getShard(check.id().source());
       if (created.stream().anyMatch(edge -> graph.getShard(edge.id().source()) == shard)) {
         conditions.add(check);
       }
     }
-    if (lockName != null && !graph.hasOneShard()) {
-      conditions.add(new Mutation.LockPattern(lockName, created, checks));
+    if (name != null) {
+      conditions.add(new Mutation.LockPattern(name, created, checks));
     }
   }
 }

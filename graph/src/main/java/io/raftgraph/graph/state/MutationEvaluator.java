@@ -237,7 +237,15 @@ final class MutationEvaluator {
 
   /** A deletion is ordered at its start, so the version of an edge that it covers is outdated. */
   private void checkVersionIsCurrent(MutationView mutation, @Nullable Element edge) {
-    if (mutation.hasExpectedVersion
+    // A put that only tests the edge must not let it survive.
+    boolean isCheck =
+        mutation.mustExist
+            && mutation.isPut()
+            && !mutation.isReplace
+            && !mutation.hasTimestamp
+            && mutation.properties.isEmpty()
+            && mutation.increments.isEmpty();
+    if ((mutation.hasExpectedVersion || isCheck)
         && edge != null
         && runningDeletions.isBeingDeleted(mutation, edge)) {
       throw new RejectedException(Rejection.DELETION_IN_PROGRESS);

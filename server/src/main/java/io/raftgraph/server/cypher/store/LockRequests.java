@@ -1,5 +1,7 @@
 package io.raftgraph.server.cypher.store;
 
+import io.raftgraph.protocol.Limits;
+import java.util.ArrayList;
 import io.raftgraph.cypher.graph.Mutation;
 import io.raftgraph.cypher.value.EdgeId;
 import io.raftgraph.graph.mutation.CypherConditions;
@@ -120,14 +122,24 @@ final class LockRequests {
   }
 
   private @Nullable ErrorDetail sendRequests(Map<Integer, WriteRequest.Builder> requests) {
-    if (!requests.isEmpty()) {
-      for (NativeApi.Reply reply :
-          api.writeAll(requests.values().stream().map(WriteRequest.Builder::build).toList())) {
+    // A shard's later request may have the checks of a lock that an earlier one acquires.
+    for (int start = 0; ; start += Limits.MAX_MUTATION_COUNT) {
+      List<WriteRequest> round = new ArrayList<>();
+      for (WriteRequest.Builder request : requests.values()) {
+        int end = Math.min(request.getMutationsCount(), start + Limits.MAX_MUTATION_COUNT);
+        if (start < end) {
+          round.add(
+              request.clone().clearMutations().addAllMutations(request.getMutationsList().subList(start, end)).build());
+        }
+      }
+      if (round.isEmpty()) {
+        return null;
+      }
+      for (NativeApi.Reply reply : api.writeAll(round)) {
         if (reply.error() != null) {
           return reply.error();
         }
       }
     }
-    return null;
   }
 }

@@ -1,5 +1,7 @@
 package io.raftgraph.server.cypher.store;
 
+import java.util.List;
+import io.raftgraph.cypher.graph.Condition;
 import io.raftgraph.cypher.graph.Mutation;
 import io.raftgraph.cypher.value.EdgeId;
 import io.raftgraph.protocol.v1.DeleteEdge;
@@ -43,18 +45,34 @@ final class MutationMessages {
                 ? vertex
                 : vertex.setIfEdgesUnchanged(toMessage(delete.unchangedEdges())));
       }
-      case Mutation.CheckVertex check when check.expectedVersion() == 0 ->
+      case Mutation.CheckVertex check when isAbsent(check.expected()) ->
           message.setDeleteVertex(createDelete(check, 0));
-      case Mutation.CheckVertex check ->
-          message.setPutVertex(createPut(check, check.expectedVersion()));
-      case Mutation.CheckEdge check when check.expectedVersion() == 0 ->
+      case Mutation.CheckVertex check -> {
+        PutVertex.Builder put = createPut(check, check.expected().version());
+        Condition condition = check.expected().condition();
+        message.setPutVertex(
+            condition == null
+                ? put
+                : put.clearExpectedVersion().setIfExists(true).setIfMatch(Messages.toFilter(List.of(condition))));
+      }
+      case Mutation.CheckEdge check when isAbsent(check.expected()) ->
           message.setDeleteEdge(createDelete(check.id(), 0, lock));
-      case Mutation.CheckEdge check ->
-          message.setPutEdge(createPut(check.id(), check.expectedVersion(), lock));
+      case Mutation.CheckEdge check -> {
+        PutEdge.Builder put = createPut(check.id(), check.expected().version(), lock);
+        Condition condition = check.expected().condition();
+        message.setPutEdge(
+            condition == null
+                ? put
+                : put.clearExpectedVersion().setIfExists(true).setIfMatch(Messages.toFilter(List.of(condition))));
+      }
       case Mutation.LockPattern _ ->
           throw new IllegalArgumentException("a lock has requests of its own");
     }
     return message.build();
+  }
+
+  private static boolean isAbsent(Mutation.ExpectedState state) {
+    return state.version() == 0 && state.condition() == null;
   }
 
   private static PutVertex.Builder createPut(Mutation mutation, long expectedVersion) {

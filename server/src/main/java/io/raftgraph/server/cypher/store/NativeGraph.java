@@ -1,5 +1,8 @@
 package io.raftgraph.server.cypher.store;
 
+import io.raftgraph.graph.mutation.CypherConditions;
+import io.raftgraph.cypher.error.ErrorKind;
+import io.raftgraph.cypher.error.CypherException;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.WireFormat;
 import io.raftgraph.cypher.budget.Budget;
@@ -276,6 +279,14 @@ public final class NativeGraph implements Graph {
 
   @Override
   public long[] write(List<Mutation> mutations, Budget budget) {
+    if (secret != null && secret.length == 0) {
+      secret = null;
+      if (api.getFeatureLevel() >= CypherConditions.FEATURE_LEVEL) {
+        throw new CypherException(
+            ErrorKind.WRITE_CONFLICT,
+            "The upgrade was finalized during this transaction, so a concurrent MERGE derives other keys");
+      }
+    }
     long[] versions = new Commit(api, random, bookmarks, retries, budget).applyMutations(mutations);
     retries.markCommitted();
     return versions;

@@ -230,6 +230,22 @@ class ConcurrentWriteTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"(e:m {kind: 1}) | (e:m)", "(a)-[e:e {kind: 1}]->(b) | ()-[e:e]->()"})
+  void mergeIgnoresAnUpdateOfAFormerMatch(String pattern, String anyElement) {
+    partial.run(ENDPOINTS + "MERGE " + pattern + " SET e.kind = 2");
+    Transaction transaction = database.begin(false);
+    database.query(transaction, ENDPOINTS + "MERGE " + pattern);
+    database.run("MATCH " + anyElement + COUNT_RUNS);
+
+    transaction.commit(TestDatabase.createBudget());
+
+    assertThat(database.queryText("MATCH " + anyElement + " RETURN e.kind, e.x ORDER BY e.kind"))
+        .isEqualTo("[[1, null], [2, 1]]");
+  }
+
   /** The deletion frees a key that the other transaction has passed over. */
   @ParameterizedTest
   @CsvSource(

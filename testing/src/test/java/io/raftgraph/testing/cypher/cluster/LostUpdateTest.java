@@ -64,6 +64,7 @@ class LostUpdateTest {
           PAIR OPTIONAL MATCH (a)-[old:f]->(b) WITH a, b, coalesce(old.x, 0) AS x MERGE (a)-[e:f]->(b) SET e.x = x + 1 | MATCH ()-[e:f]->() RETURN e.x | 2
           PAIR MATCH (a)-[old:e]->(b) WITH a, b, old.timestamp_ms AS t MATCH (a)-[e:e]->(b) SET e.timestamp_ms = t + 1 | MATCH ()-[e]->() RETURN e.timestamp_ms | 2
           PAIR WHERE NOT EXISTS { (a)-[:e {x: 1}]->(b) } MATCH (a)-[e:e]->(b) SET e.x = e.x + 1 | MATCH ()-[e]->() RETURN e.x | 1
+          MATCH (b:n {key: 'b'}) OPTIONAL MATCH (b)<-[:f]-(u) WITH b, collect(u) AS users MATCH (a:n {key: 'a'}) WHERE NOT a IN users CREATE (a)-[:f]->(b) SET a.x = a.x + 1 | MATCH (a:n {key: 'a'}) RETURN a.x | 1
           OPTIONAL MATCH (taken:n {x: 1}) WITH count(taken) AS n WHERE n = 0 MATCH (a:n {key: 'a'}) SET a.x = a.x + 1 | MATCH (a:n {key: 'a'}) RETURN a.x | 1
           MERGE (c:n {key: 'c'}) ON CREATE SET c.is_new = true WITH c WHERE c.is_new REMOVE c.is_new MERGE (b:n {key: 'b'}) CREATE (c)-[:f]->(b) | MATCH ()-[e:f]->() RETURN count(e) | 1
           MERGE (c:n {key: 'c'}) ON CREATE SET c.is_new = true WITH c WHERE c.is_new REMOVE c.is_new MERGE (b:n {key: 'b'}) CREATE (b)-[:f]->(c) | MATCH ()-[e:f]->() RETURN count(e) | 1
@@ -184,6 +185,18 @@ class LostUpdateTest {
     database.run(text);
 
     assertThat(store.getAllVertices()).isEmpty();
+  }
+
+  /** The source's shard could update it after the target's shard has begun the deletion. */
+  @Test
+  void inEdgeWhoseValuesADetachDeleteHasUsedIsAChangeOfItsSource() {
+    TestDatabase atomic = new TestDatabase(store, true, false);
+    String match = "MATCH (b:n {key: 'b'})<-[e]-() ";
+
+    assertThat(catchError(() -> atomic.run(match + "WITH b, e.x AS x DETACH DELETE b")).getKind())
+        .isEqualTo(ErrorKind.NOT_ATOMIC);
+    atomic.run(match + "DETACH DELETE b, e");
+    assertThat(store.getAllEdges()).isEmpty();
   }
 
   @Test

@@ -24,6 +24,7 @@ record RandomUpdates(Random random) {
           "MATCH (:account {key: $key})-[:owns]->(c)-[:paid]->(m) WITH c, m, count(*) AS n",
           "MATCH (:account {key: $key})-[:owns]->(c), MERCHANT WITH c, m, COUNT { (c)-[:paid]->() } AS n",
           "MATCH CARD-[p:paid]->(m) WITH c, m, p.timestamp_ms + 1 AS n ORDER BY p.timestamp_ms DESC LIMIT 1",
+          "MATCH MERCHANT OPTIONAL MATCH (m)<-[p:paid]-(x) WHERE p.timestamp_ms > 0 WITH m, count(x) + 1 AS n MATCH CARD",
           "MATCH CARD, MERCHANT WITH c, m, size([(m)<-[p:paid]-(c) | 1]) AS n",
           "MERGE (c:card {key: $key}) SET c.locks = coalesce(c.locks, 0) + 1 WITH c MATCH MERCHANT<-[p:paid]-(c) WITH c, m, count(p) AS n");
 
@@ -59,7 +60,7 @@ record RandomUpdates(Random random) {
   /** Adds 1 to the total of the card's edge {@code owes}, or returns no row. */
   String drawIncrement() {
     String start =
-        drawElement(List.of("MERGE (c:card {key: $key}) WITH c", "MATCH (c:card {key: $key})"));
+        drawElement(List.of("MERGE (c:card {key: $key}) MERGE (:merchant {key: $key}) WITH c", "MATCH (c:card {key: $key})"));
     return combineClauses(
         start + " MATCH MERCHANT " + drawElement(TOTAL_READS), drawElement(TOTAL_WRITES));
   }
@@ -82,14 +83,14 @@ record RandomUpdates(Random random) {
     return "MATCH (c:card {key: $key}), %s %s RETURN 0".formatted(MERCHANT, drawElement(clauses));
   }
 
-  /** Deletes the edge {@code owes}, alone or with its card, and returns its total. */
+  /** Deletes the edge {@code owes}, alone or with an endpoint, and returns its total. */
   String drawSettlement() {
     String pattern =
         drawElement(List.of("(c:card {key: $key})-[e:owes]->(m)", "MERCHANT<-[e:owes]-(c)"));
     String deletion =
         drawElement(
-            List.of("DELETE e", "DETACH DELETE c", "DETACH DELETE c, e", "DETACH DELETE e, c"));
-    return "MATCH %s WITH c, e, e.total AS n %s RETURN n"
+            List.of("DELETE e", "DETACH DELETE c", "DETACH DELETE m", "DETACH DELETE c, e", "DETACH DELETE e, c"));
+    return "MATCH %s WITH c, e, m, e.total AS n %s RETURN n"
         .formatted(pattern.replace("MERCHANT", MERCHANT), deletion);
   }
 

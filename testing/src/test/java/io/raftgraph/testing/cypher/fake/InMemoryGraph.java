@@ -266,12 +266,12 @@ public final class InMemoryGraph implements Graph, TestStore {
               newVertices.put(put.id(), new Vertex(put.id(), put.properties(), version)),
               put.expectedVersion());
       case Mutation.CheckVertex check ->
-          checkVersion(newVertices.get(check.id()), check.expectedVersion());
+          checkState(newVertices.get(check.id()), check.expected());
       case Mutation.CheckEdge check ->
-          checkVersion(newEdges.get(check.id()), check.expectedVersion());
+          checkState(newEdges.get(check.id()), check.expected());
       case Mutation.LockPattern lock ->
           lock.checks()
-              .forEach(check -> checkVersion(newEdges.get(check.id()), check.expectedVersion()));
+              .forEach(check -> checkState(newEdges.get(check.id()), check.expected()));
       case Mutation.DeleteEdge delete ->
           checkVersion(newEdges.remove(delete.id()), delete.expectedVersion());
       case Mutation.PutEdge put -> {
@@ -301,6 +301,17 @@ public final class InMemoryGraph implements Graph, TestStore {
           throw new CypherException(ErrorKind.CONSTRAINT_VIOLATION, "The vertex has edges");
         }
       }
+    }
+  }
+
+  private static void checkState(Object element, Mutation.ExpectedState expected) {
+    if (expected.condition() == null) {
+      checkVersion(element, expected.version());
+    } else if (element == null
+        || !meetsAll(
+            element instanceof Vertex vertex ? vertex.properties() : ((Edge) element).properties(),
+            List.of(expected.condition()))) {
+      throw new CypherException(ErrorKind.WRITE_CONFLICT, "The element does not match");
     }
   }
 
