@@ -1,5 +1,7 @@
 package io.raftgraph.testing.cypher.cluster;
 
+import io.raftgraph.cypher.transaction.Transaction;
+import io.raftgraph.cypher.budget.Budget;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -182,15 +184,22 @@ class RandomUpdateTest {
     for (int index = 0; index < STATEMENTS_PER_CLIENT; index++) {
       cluster.runFor(drawDelay(60));
       String text = statements.get();
+      List<List<Object>> rows = List.of();
       try {
-        runStatement(client, text, key)
-            .forEach(row -> outcomes.add(new Outcome(text, (Long) row.getFirst())));
+        Transaction transaction = client.begin(true);
+        Budget budget = TestDatabase.createBudget();
+        rows = TestDatabase.execute(client.compile(text), transaction, Map.of("key", key), budget).rows();
+        transaction.commit(budget);
       } catch (CypherException e) {
-        // A conflict in the second batch is reported as a partial result.
+        // A conflict in the second batch or phase is reported as a partial result.
         assertThat(e.getKind())
             .as("%s: %s", text, e.getMessage())
             .isIn(ErrorKind.WRITE_CONFLICT, ErrorKind.PARTIALLY_APPLIED);
+        boolean hasSettled =
+            text.endsWith("RETURN n") && e.getMessage().contains("Applied: deleting relationships");
+        rows = hasSettled ? rows : List.of();
       }
+      rows.forEach(row -> outcomes.add(new Outcome(text, (Long) row.getFirst())));
     }
   }
 
