@@ -1,6 +1,5 @@
 package io.raftgraph.cypher.transaction;
 
-import io.raftgraph.cypher.value.EdgeId;
 import io.raftgraph.cypher.error.CypherException;
 import io.raftgraph.cypher.error.ErrorKind;
 import io.raftgraph.cypher.graph.Expansion;
@@ -9,6 +8,7 @@ import io.raftgraph.cypher.graph.TimeWindow;
 import io.raftgraph.cypher.graph.UnchangedEdges;
 import io.raftgraph.cypher.value.Direction;
 import io.raftgraph.cypher.value.Edge;
+import io.raftgraph.cypher.value.EdgeId;
 import io.raftgraph.cypher.value.VertexId;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The stored edges of one vertex in a {@code DETACH DELETE}. They are written without a mutation of
  * their own, so the vertex's mutation gets a condition on the lists that the statement has read.
- * Another shard can still update an in edge until the cascade arrives there, so one whose values the
- * statement depends on gets its own mutation.
+ * Another shard can still update an in edge until the cascade arrives there, so one whose values
+ * the statement depends on gets its own mutation.
  */
 final class Detachment {
   private final VertexId vertex;

@@ -1,6 +1,5 @@
 package io.raftgraph.cypher.transaction;
 
-import io.raftgraph.cypher.graph.TimeWindow;
 import static io.raftgraph.cypher.transaction.ElementHashes.ENTRY_BYTES;
 import static io.raftgraph.cypher.transaction.ElementHashes.MISSING;
 import static io.raftgraph.cypher.transaction.ElementHashes.hashEdge;
@@ -8,6 +7,7 @@ import static io.raftgraph.cypher.transaction.ElementHashes.hashEdge;
 import io.raftgraph.cypher.budget.Budget;
 import io.raftgraph.cypher.graph.Condition;
 import io.raftgraph.cypher.graph.Expansion;
+import io.raftgraph.cypher.graph.TimeWindow;
 import io.raftgraph.cypher.value.Direction;
 import io.raftgraph.cypher.value.Edge;
 import io.raftgraph.cypher.value.EdgeId;
@@ -43,7 +43,11 @@ final class EdgeReads {
     Selection withVertex(VertexId vertex) {
       return new Selection(
           new Expansion.Source(vertex, source.neighbor(), source.window()),
-          direction, labels, neighborLabels, conditions, hasInHalves);
+          direction,
+          labels,
+          neighborLabels,
+          conditions,
+          hasInHalves);
     }
   }
 

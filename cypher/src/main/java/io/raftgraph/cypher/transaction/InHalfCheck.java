@@ -57,7 +57,8 @@ record InHalfCheck(EdgeReads reads, StoredGraph graph) {
       }
     }
     for (int start = 0; start < omittedSources.size(); start += BATCH_SIZE) {
-      checkOmitted(omittedSources.subList(start, Math.min(omittedSources.size(), start + BATCH_SIZE)));
+      checkOmitted(
+          omittedSources.subList(start, Math.min(omittedSources.size(), start + BATCH_SIZE)));
     }
     comparisons.forEach(
         (filter, all) -> {

@@ -1,16 +1,15 @@
 package io.raftgraph.cypher.transaction;
 
-import static java.util.Objects.requireNonNull;
-import java.util.TreeSet;
-import io.raftgraph.cypher.value.Comparisons;
-import io.raftgraph.cypher.value.Edge;
-import io.raftgraph.cypher.graph.Vertex;
-import io.raftgraph.cypher.graph.DataMapping;
-import io.raftgraph.cypher.graph.Condition;
 import static io.raftgraph.cypher.transaction.StoredGraph.toStored;
+import static java.util.Objects.requireNonNull;
 
+import io.raftgraph.cypher.graph.Condition;
+import io.raftgraph.cypher.graph.DataMapping;
 import io.raftgraph.cypher.graph.Graph;
 import io.raftgraph.cypher.graph.Mutation;
+import io.raftgraph.cypher.graph.Vertex;
+import io.raftgraph.cypher.value.Comparisons;
+import io.raftgraph.cypher.value.Edge;
 import io.raftgraph.cypher.value.EdgeId;
 import io.raftgraph.cypher.value.VertexId;
 import java.util.ArrayList;
@@ -19,6 +18,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -109,7 +109,9 @@ public final class MergeGuard {
     for (EdgeId id : newEdges) {
       WriteBuffer.EdgeChange change = buffer.edges.get(id);
       if (change != null && !buffer.isDeleted(id)) {
-        created.add(new Mutation.CheckEdge(toStored(id), new Mutation.ExpectedState(change.storedVersion, null)));
+        created.add(
+            new Mutation.CheckEdge(
+                toStored(id), new Mutation.ExpectedState(change.storedVersion, null)));
       }
     }
     if (!created.isEmpty()) {

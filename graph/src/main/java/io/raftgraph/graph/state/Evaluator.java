@@ -63,6 +63,7 @@ public final class Evaluator {
   private final PendingGraph graph;
   private final DeletionEvaluator deletions;
   private final RunningDeletions runningDeletions;
+  private final MergeLocks mergeLocks = new MergeLocks();
   private final MirrorEvaluator mirrors;
   private MutationEvaluator mutations;
   private MutationView mutation = new MutationView();
@@ -465,7 +466,15 @@ public final class Evaluator {
 
   private MutationEvaluator createMutationEvaluator() {
     return new MutationEvaluator(
-        state, entry, graph, deletions, runningDeletions, results, versionOffset, schema);
+        state,
+        entry,
+        graph,
+        deletions,
+        runningDeletions,
+        results,
+        versionOffset,
+        schema,
+        mergeLocks);
   }
 
   private void beginCall(WireReader input) {

@@ -37,7 +37,7 @@ final class MutationEvaluator {
   private final long versionOffset;
   private final SchemaEnforcer schema;
   private final WindowLimitChecker windowLimits;
-  private final MergeLocks mergeLocks = new MergeLocks();
+  private final MergeLocks mergeLocks;
   private final PropertyMerger merger = new PropertyMerger();
   private final ChangeView edgeChange = new ChangeView();
 
@@ -54,7 +54,9 @@ final class MutationEvaluator {
       RunningDeletions runningDeletions,
       ResultWriter results,
       long versionOffset,
-      SchemaEnforcer schema) {
+      SchemaEnforcer schema,
+      MergeLocks mergeLocks) {
+    this.mergeLocks = mergeLocks;
     this.schema = schema;
     this.state = state;
     this.entry = entry;

@@ -1,16 +1,16 @@
 package io.raftgraph.server.cypher.store;
 
-import io.raftgraph.protocol.Limits;
-import java.util.ArrayList;
 import io.raftgraph.cypher.graph.Mutation;
 import io.raftgraph.cypher.value.EdgeId;
 import io.raftgraph.graph.mutation.CypherConditions;
 import io.raftgraph.protocol.Errors;
+import io.raftgraph.protocol.Limits;
 import io.raftgraph.protocol.ShardRouting;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.MergeLock;
 import io.raftgraph.protocol.v1.WriteRequest;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -129,7 +129,11 @@ final class LockRequests {
         int end = Math.min(request.getMutationsCount(), start + Limits.MAX_MUTATION_COUNT);
         if (start < end) {
           round.add(
-              request.clone().clearMutations().addAllMutations(request.getMutationsList().subList(start, end)).build());
+              request
+                  .clone()
+                  .clearMutations()
+                  .addAllMutations(request.getMutationsList().subList(start, end))
+                  .build());
         }
       }
       if (round.isEmpty()) {

@@ -1,6 +1,5 @@
 package io.raftgraph.server.cypher.store;
 
-import java.util.List;
 import io.raftgraph.cypher.graph.Condition;
 import io.raftgraph.cypher.graph.Mutation;
 import io.raftgraph.cypher.value.EdgeId;
@@ -11,6 +10,7 @@ import io.raftgraph.protocol.v1.MergeLock;
 import io.raftgraph.protocol.v1.PutEdge;
 import io.raftgraph.protocol.v1.PutVertex;
 import io.raftgraph.protocol.v1.UnchangedEdges;
+import java.util.List;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -53,7 +53,9 @@ final class MutationMessages {
         message.setPutVertex(
             condition == null
                 ? put
-                : put.clearExpectedVersion().setIfExists(true).setIfMatch(Messages.toFilter(List.of(condition))));
+                : put.clearExpectedVersion()
+                    .setIfExists(true)
+                    .setIfMatch(Messages.toFilter(List.of(condition))));
       }
       case Mutation.CheckEdge check when isAbsent(check.expected()) ->
           message.setDeleteEdge(createDelete(check.id(), 0, lock));
@@ -63,7 +65,9 @@ final class MutationMessages {
         message.setPutEdge(
             condition == null
                 ? put
-                : put.clearExpectedVersion().setIfExists(true).setIfMatch(Messages.toFilter(List.of(condition))));
+                : put.clearExpectedVersion()
+                    .setIfExists(true)
+                    .setIfMatch(Messages.toFilter(List.of(condition))));
       }
       case Mutation.LockPattern _ ->
           throw new IllegalArgumentException("a lock has requests of its own");

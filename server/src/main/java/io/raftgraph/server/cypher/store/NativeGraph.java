@@ -1,11 +1,10 @@
 package io.raftgraph.server.cypher.store;
 
-import io.raftgraph.graph.mutation.CypherConditions;
-import io.raftgraph.cypher.error.ErrorKind;
-import io.raftgraph.cypher.error.CypherException;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.WireFormat;
 import io.raftgraph.cypher.budget.Budget;
+import io.raftgraph.cypher.error.CypherException;
+import io.raftgraph.cypher.error.ErrorKind;
 import io.raftgraph.cypher.graph.Condition;
 import io.raftgraph.cypher.graph.Expansion;
 import io.raftgraph.cypher.graph.Graph;
@@ -23,6 +22,7 @@ import io.raftgraph.cypher.value.EdgeId;
 import io.raftgraph.cypher.value.VertexId;
 import io.raftgraph.engine.wire.proto.ClusterSecretRequest;
 import io.raftgraph.engine.wire.proto.ClusterSecretResponse;
+import io.raftgraph.graph.mutation.CypherConditions;
 import io.raftgraph.protocol.ShardRouting;
 import io.raftgraph.protocol.v1.Degree;
 import io.raftgraph.protocol.v1.GetRequest;

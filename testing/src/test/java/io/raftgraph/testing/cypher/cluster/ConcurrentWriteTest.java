@@ -304,6 +304,22 @@ class ConcurrentWriteTest {
     }
   }
 
+  /** A leader releases its buffers after a large request. */
+  @Test
+  void lockOutlastsALargeWriteInItsShard() {
+    partial.run(REMOTE_ENDPOINTS);
+    AtomicInteger writeCount = new AtomicInteger();
+    store.api.setBeforeBatch(
+        requests -> {
+          if (requests.getFirst() instanceof WriteRequest && writeCount.incrementAndGet() == 3) {
+            database.run(
+                "MATCH (a:n {key: 'a'}) SET a.note = reduce(s = 'a', i IN range(1, 20) | s + s)");
+          }
+        });
+
+    assertThat(tryRun(database, REMOTE_ENDPOINTS + "MERGE (a)-[:e]-(b)")).isTrue();
+  }
+
   /** The first merge stalls after its checks, until its lease has ended. */
   @Test
   void mergeThatHasLostItsLockFails() {

@@ -1,12 +1,12 @@
 package io.raftgraph.testing.cypher.cluster;
 
-import io.raftgraph.cypher.transaction.Transaction;
-import io.raftgraph.cypher.budget.Budget;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.raftgraph.cypher.budget.Budget;
 import io.raftgraph.cypher.error.CypherException;
 import io.raftgraph.cypher.error.ErrorKind;
+import io.raftgraph.cypher.transaction.Transaction;
 import io.raftgraph.protocol.v1.ApplySchemaRequest;
 import io.raftgraph.protocol.v1.ApplySchemaResponse;
 import io.raftgraph.server.json.ProtoJson;
@@ -188,15 +188,16 @@ class RandomUpdateTest {
       try {
         Transaction transaction = client.begin(true);
         Budget budget = TestDatabase.createBudget();
-        rows = TestDatabase.execute(client.compile(text), transaction, Map.of("key", key), budget).rows();
+        rows =
+            TestDatabase.execute(client.compile(text), transaction, Map.of("key", key), budget)
+                .rows();
         transaction.commit(budget);
       } catch (CypherException e) {
         // A conflict in the second batch or phase is reported as a partial result.
         assertThat(e.getKind())
             .as("%s: %s", text, e.getMessage())
             .isIn(ErrorKind.WRITE_CONFLICT, ErrorKind.PARTIALLY_APPLIED);
-        boolean hasSettled =
-            text.endsWith("RETURN n") && e.getMessage().contains("Applied: deleting relationships");
+        boolean hasSettled = text.endsWith("RETURN n") && e.getMessage().contains(" Applied: ");
         rows = hasSettled ? rows : List.of();
       }
       rows.forEach(row -> outcomes.add(new Outcome(text, (Long) row.getFirst())));

@@ -60,7 +60,10 @@ record RandomUpdates(Random random) {
   /** Adds 1 to the total of the card's edge {@code owes}, or returns no row. */
   String drawIncrement() {
     String start =
-        drawElement(List.of("MERGE (c:card {key: $key}) MERGE (:merchant {key: $key}) WITH c", "MATCH (c:card {key: $key})"));
+        drawElement(
+            List.of(
+                "MERGE (c:card {key: $key}) MERGE (:merchant {key: $key}) WITH c",
+                "MATCH (c:card {key: $key})"));
     return combineClauses(
         start + " MATCH MERCHANT " + drawElement(TOTAL_READS), drawElement(TOTAL_WRITES));
   }
@@ -89,7 +92,12 @@ record RandomUpdates(Random random) {
         drawElement(List.of("(c:card {key: $key})-[e:owes]->(m)", "MERCHANT<-[e:owes]-(c)"));
     String deletion =
         drawElement(
-            List.of("DELETE e", "DETACH DELETE c", "DETACH DELETE m", "DETACH DELETE c, e", "DETACH DELETE e, c"));
+            List.of(
+                "DELETE e",
+                "DETACH DELETE c",
+                "DETACH DELETE m",
+                "DETACH DELETE c, e",
+                "DETACH DELETE e, c"));
     return "MATCH %s WITH c, e, m, e.total AS n %s RETURN n"
         .formatted(pattern.replace("MERCHANT", MERCHANT), deletion);
   }

@@ -265,13 +265,10 @@ public final class InMemoryGraph implements Graph, TestStore {
           checkVersion(
               newVertices.put(put.id(), new Vertex(put.id(), put.properties(), version)),
               put.expectedVersion());
-      case Mutation.CheckVertex check ->
-          checkState(newVertices.get(check.id()), check.expected());
-      case Mutation.CheckEdge check ->
-          checkState(newEdges.get(check.id()), check.expected());
+      case Mutation.CheckVertex check -> checkState(newVertices.get(check.id()), check.expected());
+      case Mutation.CheckEdge check -> checkState(newEdges.get(check.id()), check.expected());
       case Mutation.LockPattern lock ->
-          lock.checks()
-              .forEach(check -> checkState(newEdges.get(check.id()), check.expected()));
+          lock.checks().forEach(check -> checkState(newEdges.get(check.id()), check.expected()));
       case Mutation.DeleteEdge delete ->
           checkVersion(newEdges.remove(delete.id()), delete.expectedVersion());
       case Mutation.PutEdge put -> {
