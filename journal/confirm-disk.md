@@ -39,4 +39,4 @@ because their replies carry the generations.
 
 - A node whose clock is behind its previous boot is refused like a stale witness, and is then not confirmable.
 - A failed `fdatasync` deletes the witness, so it looks like a reboot. Nothing that was acknowledged depends on that sync.
-- Without a witness, a damaged last frame of the WAL looks like a torn one.
+- Without a witness, a damaged last frame of the WAL looks like a torn one, so [both are refused](bugs/confirm-disk-accepts-damaged-frame.md).

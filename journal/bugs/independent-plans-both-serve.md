@@ -4,5 +4,6 @@
 - Showed as: Two nodes that had each run `force-leader` alone were started together. Neither was fenced, and each served its own history.
 - Cause: The younger process stops. A notice reports its sender's age at the time of sending, so each node took itself for the older one, and stored that decision.
 - Fix: A node must be older by 2 s to go on. Nodes that start together may both stop, which loses nothing.
-- Limit: Notices that are delayed by more than 2 s can still leave both serving. `status` then reports a critical problem on each.
-- Test: `FenceTest.nodesOfTwoIndependentPlansThatStartTogetherDoNotBothServe`.
+- Second fix: Notices that were over 2 s late, or a partition of over 30 s, still left both serving. A notice now names the plans that its sender ignores, and a node without a majority stops if its own is one of them. That needs no clock.
+- Cost: Either side may then stop, or both.
+- Test: `FenceTest.nodesOfTwoIndependentPlansThatStartTogetherDoNotBothServe`, `FenceEvidenceTest.independentPlansDoNotBothServeAfterLateNotices`.

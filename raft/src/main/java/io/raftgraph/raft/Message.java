@@ -86,7 +86,10 @@ public sealed interface Message {
   /** Asks for the receiver's term and configuration on behalf of a recovering replica. */
   record TermQuery() implements Message {}
 
-  /** Answers a {@link TermQuery}. The term is in the envelope. */
+  /**
+   * Answers a {@link TermQuery}. The term is in the envelope. Both configurations are empty if the
+   * sender has started empty and not yet recovered, or has no entry of its epoch.
+   */
   record TermReply(Configuration committed, Configuration latest) implements Message {}
 
   /** Transfers leadership: the receiver starts an election without a pre-vote. */

@@ -91,11 +91,32 @@ final class Recovery {
     }
   }
 
-  /** Returns whether holding the leader's log through {@code matchIndex} completes the recovery. */
-  boolean isCompleteAt(long matchIndex) {
+  /**
+   * Returns whether holding the log of {@code leaderId} through {@code matchIndex} completes the
+   * recovery.
+   */
+  boolean isCompleteAt(int leaderId, long matchIndex) {
     return targetIndex != 0
         && matchIndex >= targetIndex
-        && (termQueryFinished || isConfirmedLearner(matchIndex));
+        && (termQueryFinished ? trustsLeader(leaderId) : isConfirmedLearner(matchIndex));
+  }
+
+  /**
+   * If most voters have started empty, no reply to the term query may know the latest term, and the
+   * leader may be a deposed one whose machine was suspended. This replica must then have elected
+   * it, or a current majority must have confirmed it since the start.
+   */
+  private boolean trustsLeader(int leaderId) {
+    return state.votedFor() == leaderId
+        || confirmedIndex != 0
+        || !state.configuration().hasQuorum(this::hasStartedEmpty);
+  }
+
+  private boolean hasStartedEmpty(int nodeId) {
+    Message.TermReply reply = replies.get(nodeId);
+    return nodeId == state.nodeId
+        ? state.isJoining()
+        : reply != null && reply.latest().voters().isEmpty();
   }
 
   /**

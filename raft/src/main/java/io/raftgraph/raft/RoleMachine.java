@@ -115,7 +115,7 @@ final class RoleMachine {
       case Message.TermQuery _ ->
           state.sendMessage(
               senderId,
-              state.hasEntryOfEpoch()
+              state.hasEntryOfEpoch() && !state.isJoining()
                   ? new Message.TermReply(state.log.committedConfiguration(), state.configuration())
                   : new Message.TermReply(Configuration.EMPTY, Configuration.EMPTY));
       case Message.TermReply reply -> recovery.onTermReply(senderId, reply);
@@ -336,7 +336,7 @@ final class RoleMachine {
       leader = new Leader(state);
     } else if (follower != null
         && !state.isCurrent()
-        && recovery.isCompleteAt(follower.getDurableMatchIndex())) {
+        && recovery.isCompleteAt(follower.leaderId(), follower.getDurableMatchIndex())) {
       recovery.finishRecovery();
       follower.requireReply();
     }

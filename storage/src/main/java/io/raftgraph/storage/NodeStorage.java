@@ -122,6 +122,16 @@ public final class NodeStorage implements AutoCloseable {
         (shard, walState) -> {
           SegmentRecovery recovery =
               recoveries.computeIfAbsent(shard, _ -> verifySegments(fileSystem, shard));
+          if (hasAbandonedFiles(walState, recovery)) {
+            LOG.warn("The files of shard {} predate an admin force-leader", shard);
+            reportDataLoss(options, ShardLog.getDirectory(shard));
+            recovery.quarantineAllFiles();
+            walState.markNotCurrent();
+            recovery = verifySegments(fileSystem, shard);
+          }
+          if (options.isReplicated() && walRecovery.mayHaveLostLastFrame()) {
+            walState.markNotCurrent();
+          }
           segmentLogs.put(
               shard,
               recoverShard(
@@ -175,6 +185,20 @@ public final class NodeStorage implements AutoCloseable {
         Objects.requireNonNullElse(
             new SnapshotFiles(fileSystem, directory).getLatest(), new SnapshotId(0, 0));
     return new SegmentRecovery(fileSystem, directory, snapshot.index(), snapshot.term());
+  }
+
+  /**
+   * Returns whether a shard's files predate a rebuild that its WAL or its segments have seen. They
+   * may then hold entries that the rebuild has dropped. Files that end early because of damage
+   * stay, because they may be the only copy.
+   */
+  private boolean hasAbandonedFiles(ShardWalState walState, SegmentRecovery recovery) {
+    LogPosition end = recovery.getEnd();
+    return recovery.hasSnapshotOfEarlierEpoch(host::getEpoch)
+        || (end.index() > 0
+            && host.getEpoch(end.term()) < host.getEpoch(walState.getLastTermThrough(end.index()))
+            && (walState.isReachedBy(end.index(), end.term())
+                || recovery.getDamagedPaths(true).isEmpty()));
   }
 
   /** Opens the segments of {@code shard}, and reduces {@code walState} to what follows them. */

@@ -114,6 +114,14 @@ final class ShardWalState {
     return index > baseIndex || (index == baseIndex && term == baseTerm);
   }
 
+  /** Returns the highest known term of the base and of the entries through {@code index}, or 0. */
+  long getLastTermThrough(long index) {
+    return entries.stream()
+        .filter(entry -> entry.index() <= index)
+        .mapToLong(LogEntry::term)
+        .reduce(Math.max(0, baseTerm), Math::max);
+  }
+
   boolean startsWith(LogEntry entry) {
     LogEntry first = entries.peekFirst();
     return first != null && first.index() == entry.index() && first.term() == entry.term();

@@ -19,6 +19,14 @@ public interface StorageHost {
 
   long getWallTimeMs();
 
+  /**
+   * Returns the epoch of {@code term}. The committed entries of two epochs may conflict. The
+   * default is for logs that are never rebuilt.
+   */
+  default int getEpoch(long term) {
+    return 0;
+  }
+
   /** Causes the WAL thread to run its group commit loop soon. */
   void wakeWalWriter();
 

@@ -9,6 +9,8 @@ import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.storage.file.CorruptFileException;
 import io.raftgraph.storage.file.FileSystem;
 import io.raftgraph.storage.file.SmallFiles;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -32,6 +34,12 @@ public record MetadataImage(
 
   private static final int FORMAT_VERSION = 1;
 
+  /** A node adds a recovery plan to its map without a new version. */
+  private static final Comparator<MetadataImage> AGE_ORDER =
+      Comparator.<MetadataImage>comparingInt(image -> image.clusterMap.getRecoveryPlansCount())
+          .thenComparingLong(MetadataImage::version)
+          .thenComparingLong(image -> image.clusterMap.getVersion());
+
   /** Returns the epoch of the metadata group in which {@code version} was assigned. */
   public static int getEpoch(long version) {
     return (int) (version >>> MetadataSync.EPOCH_SHIFT);
@@ -42,22 +50,24 @@ public record MetadataImage(
   }
 
   /**
-   * Reads the image in the data directory, unless it is missing or damaged. Blocks.
+   * Reads the newer copy of the image in the data directory, unless both are missing or damaged.
+   * Blocks.
    *
    * @throws IllegalStateException if the directory belongs to another node or a later release
    */
   public static Optional<MetadataImage> load(FileSystem fileSystem, int nodeId) {
+    List<MetadataImage> images = new ArrayList<>();
     for (String path : PATHS) {
       try {
         byte[] content = SmallFiles.read(fileSystem, path);
         if (content != null) {
-          return Optional.of(decode(new WireReader(content), nodeId));
+          images.add(decode(new WireReader(content), nodeId));
         }
       } catch (CorruptFileException e) {
         LOG.warn("Ignoring a damaged metadata file: {}", e.getMessage());
       }
     }
-    return Optional.empty();
+    return images.stream().max(AGE_ORDER);
   }
 
   /** Durably replaces the image in the data directory. Blocks. */

@@ -13,7 +13,9 @@ import io.raftgraph.protocol.v1.NodeInfo;
 import io.raftgraph.protocol.v1.Problem;
 import io.raftgraph.protocol.v1.RecoveryPlan;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Executors;
@@ -28,12 +30,13 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A node that learns of a plan without it discards nothing. It stops serving until its process
  * ends, unless it belongs to a connected majority of the nodes, or the plan is independent of its
- * own and this is not the node that has just returned. A decision to go on serving outlasts a
- * restart. No decision uses a wall clock.
+ * own, this is not the node that has just returned, and the other side has not decided to go on. A
+ * decision to go on serving outlasts a restart. No decision uses a wall clock.
  */
 final class Fence implements Topology.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(Fence.class);
   private static final long NOTICE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(200);
+  private static final long CHECK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long CONTACT_LIFETIME_NS = TimeUnit.SECONDS.toNanos(3);
 
   /**
@@ -60,6 +63,9 @@ final class Fence implements Topology.Listener {
 
   /** By peer: when a batch with another plan last caused a notice. */
   private final SortedMap<Integer, Long> contactTimesNs = new TreeMap<>();
+
+  /** The plans for which {@link #checkMajority} waits for replies. */
+  private final Set<Long> checkedPlanIds = new HashSet<>();
 
   private long announcedPlanId;
   private long planStartNs;
@@ -127,7 +133,8 @@ final class Fence implements Topology.Listener {
               PlanNotice.newBuilder()
                   .setPlan(RecoveryPlans.getPlan(map))
                   .setRunningNs(loop.getNowNs() - planStartNs)
-                  .setMajority(hasMajorityWithout(List.of()))
+                  .setMajority(isMajorityWith(listStablePeers(List.of())))
+                  .addAllIgnoredPlanIds(ignoredPlans.stream().map(RecoveryPlan::getId).toList())
                   .addAllPlanIds(RecoveryPlans.listPlanIds(map))
                   .build());
     }
@@ -135,47 +142,76 @@ final class Fence implements Topology.Listener {
 
   private void onNotice(PlanNotice notice) {
     RecoveryPlan plan = notice.getPlan();
-    if (loop.getNode().isFenced()
-        || RecoveryPlans.listPlanIds(loop.getTopology().getClusterMap()).contains(plan.getId())
-        || store.listPreparedPlans().contains(plan)
-        || ignoredPlans.contains(plan)) {
+    // Both sides may have decided to go on, each on a late notice or after a long partition.
+    boolean isOwnPlanIgnored =
+        notice.getIgnoredPlanIdsList().contains(loop.getTopology().getPlanId());
+    if (!isRival(plan)
+        || checkedPlanIds.contains(plan.getId())
+        || (ignoredPlans.contains(plan) && !isOwnPlanIgnored)) {
       return;
     }
-    if (mustStop(notice)) {
-      LOG.error(
-          "An admin force-leader has continued the cluster with the nodes {}. This node serves nothing. Restart it with an empty data directory or, if that command was a mistake, with its data after those nodes have stopped",
-          plan.getMembersList());
-      setFenced(true);
-    } else if (!isStoring) {
+    if (notice.getPlanIdsList().contains(loop.getTopology().getPlanId())) {
+      // The members of a successor may still count as connected, but are leaving this node's plan.
+      checkMajority(plan, plan.getMembersList(), loop.getNowNs());
+    } else if (notice.getMajority() || isOwnPlanIgnored || hasJustReturned(notice)) {
+      checkMajority(plan, List.of(), loop.getNowNs());
+    } else {
       ignorePlan(plan);
     }
   }
 
-  private boolean mustStop(PlanNotice notice) {
-    if (notice.getPlanIdsList().contains(loop.getTopology().getPlanId())) {
-      // The members of a successor may still count as connected, but are leaving this node's plan.
-      return !hasMajorityWithout(notice.getPlan().getMembersList());
-    }
-    boolean hasJustReturned =
-        loop.getNowNs() - startNs
-            < Math.min(notice.getRunningNs() + SAME_START_NS, RETURN_PERIOD_NS);
-    return (notice.getMajority() || hasJustReturned) && !hasMajorityWithout(List.of());
+  /** Returns whether this node serves, and neither has run {@code plan} nor is about to. */
+  private boolean isRival(RecoveryPlan plan) {
+    return !loop.getNode().isFenced()
+        && !RecoveryPlans.listPlanIds(loop.getTopology().getClusterMap()).contains(plan.getId())
+        && !store.listPreparedPlans().contains(plan);
   }
 
-  /** Returns whether most nodes are connected and run this node's plan. */
-  private boolean hasMajorityWithout(List<Integer> excludedNodes) {
-    ClusterMap map = loop.getTopology().getClusterMap();
+  private boolean hasJustReturned(PlanNotice notice) {
+    return loop.getNowNs() - startNs
+        < Math.min(notice.getRunningNs() + SAME_START_NS, RETURN_PERIOD_NS);
+  }
+
+  /**
+   * Stops this node unless it belongs to a majority, which must answer probes from after {@code
+   * noticeTimeNs}: a machine that was suspended with its clocks still takes all peers for up.
+   */
+  private void checkMajority(RecoveryPlan plan, List<Integer> excludedNodes, long noticeTimeNs) {
+    checkedPlanIds.remove(plan.getId());
+    if (!isRival(plan)) {
+      return;
+    }
     PeerHealth health = loop.getNode().getPeerHealth();
-    long connectedCount =
-        map.getNodesList().stream()
-            .map(NodeInfo::getId)
-            .filter(
-                nodeId ->
-                    nodeId == loop.getNodeId()
-                        || (!excludedNodes.contains(nodeId)
-                            && health.isUpSince(nodeId, loop.getNowNs() - MIN_MAJORITY_AGE_NS)))
-            .count();
-    return 2 * connectedCount > map.getNodesCount();
+    List<Integer> peers = listStablePeers(excludedNodes);
+    if (!isMajorityWith(peers)) {
+      LOG.error(
+          "An admin force-leader has continued the cluster with the nodes {}. This node serves nothing. Restart it with an empty data directory or, if that command was a mistake, with its data after those nodes have stopped",
+          plan.getMembersList());
+      setFenced(true);
+    } else if (isMajorityWith(
+        peers.stream().filter(peerId -> health.hasAnsweredAfter(peerId, noticeTimeNs)).toList())) {
+      ignorePlan(plan);
+    } else {
+      peers.forEach(health::recordTraffic);
+      checkedPlanIds.add(plan.getId());
+      loop.schedule(CHECK_INTERVAL_NS, () -> checkMajority(plan, excludedNodes, noticeTimeNs));
+    }
+  }
+
+  /** Returns the peers that run this node's plan, and have been connected for long enough. */
+  private List<Integer> listStablePeers(List<Integer> excludedNodes) {
+    PeerHealth health = loop.getNode().getPeerHealth();
+    return loop.getTopology().getClusterMap().getNodesList().stream()
+        .map(NodeInfo::getId)
+        .filter(nodeId -> !excludedNodes.contains(nodeId))
+        .filter(nodeId -> health.isUpSince(nodeId, loop.getNowNs() - MIN_MAJORITY_AGE_NS))
+        .toList();
+  }
+
+  private boolean isMajorityWith(List<Integer> peers) {
+    List<NodeInfo> nodes = loop.getTopology().getClusterMap().getNodesList();
+    long ownCount = nodes.stream().filter(node -> node.getId() == loop.getNodeId()).count();
+    return 2 * (ownCount + peers.size()) > nodes.size();
   }
 
   private void setFenced(boolean isFenced) {
@@ -184,6 +220,9 @@ final class Fence implements Topology.Listener {
   }
 
   private void ignorePlan(RecoveryPlan plan) {
+    if (isStoring || ignoredPlans.contains(plan)) {
+      return;
+    }
     List<RecoveryPlan> plans = Stream.concat(ignoredPlans.stream(), Stream.of(plan)).toList();
     isStoring = true;
     loop.runInBackground(

@@ -113,10 +113,19 @@ public final class PeerHealth {
     return contactTimeNs == PeerRecord.NEVER ? Long.MAX_VALUE : Math.max(0, nowNs - contactTimeNs);
   }
 
-  /** Returns whether this process first heard from a peer by {@code timeNs}, and it is not down. */
+  /**
+   * Returns whether a peer is not down, and since {@code timeNs} has not been down, nor this node
+   * paused, for 2 s.
+   */
   public boolean isUpSince(int nodeId, long timeNs) {
     PeerRecord record = findRecord(nodeId);
-    return record != null && record.firstContactTimeNs <= timeNs && record.state != State.DOWN;
+    return record != null && record.isUpSince(timeNs, platform.getMonotonicTimeNs());
+  }
+
+  /** Returns whether a peer has answered a probe that was sent after {@code timeNs}. */
+  public boolean hasAnsweredAfter(int nodeId, long timeNs) {
+    PeerRecord record = findRecord(nodeId);
+    return record != null && record.answeredProbeTimeNs > timeNs;
   }
 
   boolean isSaturated(int nodeId) {
@@ -144,8 +153,11 @@ public final class PeerHealth {
     avoidsColdPeers = nowNs - warmLoadTimeNs < LOAD_MEMORY_NS;
   }
 
-  /** Notes that a message other than a probe or its reply was sent to {@code nodeId}. */
-  void recordTraffic(int nodeId) {
+  /**
+   * Notes that a message other than a probe or its reply was sent to {@code nodeId}, which is then
+   * probed even if it shares no shard.
+   */
+  public void recordTraffic(int nodeId) {
     PeerRecord record = findRecord(nodeId);
     if (record != null && !record.hasTraffic) {
       record.hasTraffic = true;

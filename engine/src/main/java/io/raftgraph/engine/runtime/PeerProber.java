@@ -164,7 +164,6 @@ final class PeerProber implements Topology.Listener {
     PeerRecord peer = health.findRecord(peerId);
     if (peer != null) {
       peer.contactTimeNs = loop.getNowNs();
-      peer.firstContactTimeNs = Math.min(peer.firstContactTimeNs, loop.getNowNs());
       update.accept(peer);
       updateState(peer);
     }
@@ -204,6 +203,7 @@ final class PeerProber implements Topology.Listener {
     for (PeerRecord peer : peers) {
       peer.onTick(loop.getNowNs(), TICK_NS, referenceNs);
       updateState(peer);
+      peer.trackPresence(loop.getNowNs());
       checkSilence(peer);
       if (hasOwnStateChanged || isProbeDue(peer)) {
         sendProbe(peer);

@@ -18,12 +18,21 @@ final class PeerRecord {
   private static final long COLD_REPORT_LIFETIME_NS = TimeUnit.SECONDS.toNanos(1);
   private static final double MAX_SAMPLE_WEIGHT = 0.1;
 
+  /**
+   * A peer that is not seen up for this long has been absent. That is below the 3 s for which a
+   * node must be silent to be left out of a recovery plan.
+   */
+  private static final long MIN_ABSENCE_NS = TimeUnit.SECONDS.toNanos(2);
+
   final int nodeId;
 
   volatile PeerHealth.State state = PeerHealth.State.HEALTHY;
   volatile long latencyNs;
   volatile long contactTimeNs = NEVER;
-  volatile long firstContactTimeNs = Long.MAX_VALUE;
+
+  /** The send time of the latest probe that the peer has answered. */
+  volatile long answeredProbeTimeNs = NEVER;
+
   volatile boolean isSaturated;
   volatile boolean isCold;
 
@@ -56,6 +65,11 @@ final class PeerRecord {
   private volatile long unansweredNs;
   private long coldUntilNs;
 
+  /** The first and the last tick at which the peer was up, since its last absence. */
+  private volatile long upSinceNs;
+
+  private volatile long lastUpTimeNs = NEVER;
+
   PeerRecord(int nodeId) {
     this.nodeId = nodeId;
   }
@@ -70,6 +84,24 @@ final class PeerRecord {
     return unansweredNs;
   }
 
+  /** Records the present state. A pause of this node counts as an absence of the peer. */
+  void trackPresence(long nowNs) {
+    if (state != PeerHealth.State.DOWN) {
+      if (nowNs - lastUpTimeNs >= MIN_ABSENCE_NS) {
+        upSinceNs = nowNs;
+      }
+      lastUpTimeNs = nowNs;
+    } else if (contactTimeNs == NEVER) {
+      lastUpTimeNs = NEVER;
+    }
+  }
+
+  boolean isUpSince(long timeNs, long nowNs) {
+    return state != PeerHealth.State.DOWN
+        && nowNs - lastUpTimeNs < MIN_ABSENCE_NS
+        && upSinceNs <= timeNs;
+  }
+
   void onProbeSent(long nowNs) {
     hasTraffic = false;
     isAwaitingReply = true;
@@ -80,6 +112,10 @@ final class PeerRecord {
 
   void onReply(long sentNs, long nowNs, long referenceNs) {
     resetTimeout();
+    // A later time is that of an earlier process.
+    if (sentNs <= nowNs && sentNs > answeredProbeTimeNs) {
+      answeredProbeTimeNs = sentNs;
+    }
     if (pendingProbes.remove(sentNs)) {
       addSample(sentNs, Math.min(nowNs - sentNs, computeMaxSampleNs(referenceNs)));
     }

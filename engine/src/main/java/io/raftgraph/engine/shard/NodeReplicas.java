@@ -7,6 +7,7 @@ import io.raftgraph.engine.runtime.Node;
 import io.raftgraph.engine.runtime.Platform;
 import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.raft.HardState;
+import io.raftgraph.raft.HistoryEpochs;
 import io.raftgraph.storage.LoopStorage;
 import io.raftgraph.storage.NodeStorage;
 import io.raftgraph.storage.StorageHost;
@@ -165,6 +166,11 @@ public final class NodeReplicas implements StorageHost, AutoCloseable {
   @Override
   public void runBulkTask(Runnable task) {
     node.getPlatform().runInBackground(Platform.Pool.BULK, task);
+  }
+
+  @Override
+  public int getEpoch(long term) {
+    return HistoryEpochs.getEpoch(term);
   }
 
   @Override

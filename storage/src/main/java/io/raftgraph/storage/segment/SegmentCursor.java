@@ -75,12 +75,17 @@ final class SegmentCursor {
     recordOffset = 0;
   }
 
-  /** Verifies all remaining records. */
-  void advanceToEnd() {
+  /** Verifies the remaining records through {@code lastIndex}. */
+  void advanceTo(long lastIndex) {
     boolean hasRecord = true;
-    while (hasRecord) {
+    while (hasRecord && index < lastIndex) {
       hasRecord = nextRecord();
     }
+  }
+
+  /** Verifies all remaining records. */
+  void advanceToEnd() {
+    advanceTo(Long.MAX_VALUE);
   }
 
   /** Returns the position after the current record. */

@@ -8,6 +8,7 @@ import io.raftgraph.storage.file.Truncation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,9 @@ public final class SegmentRecovery {
   private final List<CorruptFileException> damages = new ArrayList<>();
   private boolean isTailUnreadable;
   private boolean hasLostHistory;
+
+  /** The term of the last entry of the segments up to the snapshot's index, or 0. */
+  private long loggedSnapshotTerm;
 
   /** A failure after the snapshot in the last segment, which a power loss can explain. */
   private @Nullable CorruptFileException tornTail;
@@ -74,6 +78,11 @@ public final class SegmentRecovery {
   /** Returns whether segments before the snapshot are outside the verified run. */
   public boolean hasLostHistory() {
     return hasLostHistory;
+  }
+
+  /** Returns whether the segments have a later epoch than the snapshot, at or before its index. */
+  public boolean hasSnapshotOfEarlierEpoch(LongToIntFunction getEpoch) {
+    return getEpoch.applyAsInt(snapshotEnd.term()) < getEpoch.applyAsInt(loggedSnapshotTerm);
   }
 
   private void recordDamage(CorruptFileException damage) {
@@ -135,6 +144,10 @@ public final class SegmentRecovery {
       try (StorageFile file = fileSystem.open(segment.getPath(), FileSystem.OpenMode.READ)) {
         SegmentCursor cursor = new SegmentCursor(segment, file, segment.getStart(), file.getSize());
         try {
+          if (segmentIndex == first) {
+            cursor.advanceTo(snapshotEnd.index());
+            loggedSnapshotTerm = cursor.getPosition().term();
+          }
           cursor.advanceToEnd();
         } catch (CorruptFileException e) {
           if (segmentIndex == run.size() - 1
@@ -186,6 +199,19 @@ public final class SegmentRecovery {
       syncLastSegment(rewriteTail);
     }
     return log;
+  }
+
+  /**
+   * Durably quarantines every segment and snapshot, instead of {@link #open}. The oldest go first,
+   * so after a crash the remaining files hold the same end, their snapshot, or no usable log.
+   */
+  public void quarantineAllFiles() {
+    fileSystem.list(directory).stream()
+        .filter(name -> name.endsWith(Segment.SUFFIX) || name.endsWith(".snapshot"))
+        .sorted()
+        .map(name -> directory + "/" + name)
+        .forEach(path -> fileSystem.rename(path, path + QUARANTINE_SUFFIX));
+    fileSystem.syncDirectory(directory);
   }
 
   /** Durably deletes {@link #INSTALL_MARKER_NAME} from {@code directory}. */

@@ -105,6 +105,22 @@ final class WalFrames {
   }
 
   /**
+   * Returns whether frame {@code sequence} of {@code incarnation} starts at {@code offset}, even if
+   * its body or one field of its header is damaged.
+   */
+  static boolean hasStartOfFrame(WalFileReader file, long offset, long incarnation, long sequence) {
+    if (offset + HEADER_SIZE > file.getSize()) {
+      return false;
+    }
+    ByteBuffer header = file.readBuffer(offset, HEADER_SIZE);
+    boolean isIntact = header.getInt() == computeHeaderChecksum(header);
+    boolean hasMagic = header.getInt() == MAGIC;
+    boolean hasIncarnation = header.getLong() == incarnation;
+    boolean hasSequence = header.getLong() == sequence;
+    return isIntact ? hasIncarnation && hasSequence : hasIncarnation || (hasMagic && hasSequence);
+  }
+
+  /**
    * Returns whether {@code file} starts with intact headers of which one follows another frame, in
    * any incarnation.
    */

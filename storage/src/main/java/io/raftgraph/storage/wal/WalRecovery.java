@@ -39,6 +39,9 @@ public final class WalRecovery {
   private final Set<String> unreadablePaths = new TreeSet<>();
   private long nextSequence;
 
+  /** Whether the frame after the verified prefix exists in part. */
+  private boolean hasIncompleteFrame;
+
   public WalRecovery(FileSystem fileSystem, FileSystem witnessFileSystem) {
     this.fileSystem = fileSystem;
     this.witnessFileSystem = witnessFileSystem;
@@ -68,6 +71,9 @@ public final class WalRecovery {
       return unreadablePaths.isEmpty() ? DiskState.ROLLED_BACK : DiskState.CORRUPT;
     }
     if (witness == null) {
+      if (hasIncompleteFrame) {
+        LOG.warn("The last frame of the WAL is torn or damaged");
+      }
       return unreadablePaths.isEmpty() ? DiskState.UNCONFIRMED : DiskState.CORRUPT;
     }
     // If the witness still names the previous incarnation, the last start crashed before it sent
@@ -87,6 +93,14 @@ public final class WalRecovery {
    */
   public boolean hasEndFile() {
     return WalEndFile.exists(fileSystem);
+  }
+
+  /**
+   * Returns whether the WAL ends in an incomplete frame, and no witness tells whether it was synced
+   * and then damaged, or torn by a power loss.
+   */
+  public boolean mayHaveLostLastFrame() {
+    return witness == null && hasIncompleteFrame;
   }
 
   public Set<String> getUnreadablePaths() {
@@ -127,9 +141,21 @@ public final class WalRecovery {
             && hasLaterFrame(file, endOffset, control.incarnation())) {
           return false;
         }
+        hasIncompleteFrame =
+            WalFrames.hasStartOfFrame(file, endOffset, control.incarnation(), nextSequence);
       }
     }
+    if (witness == null) {
+      hasIncompleteFrame |=
+          paths.stream().anyMatch(path -> startsWithNextFrame(path, control.incarnation()));
+    }
     return !replayedPaths.isEmpty() && pathsByFirstSequence.higherKey(nextSequence) == null;
+  }
+
+  private boolean startsWithNextFrame(String path, long incarnation) {
+    try (WalFileReader file = new WalFileReader(fileSystem, path, this::onUnreadable)) {
+      return WalFrames.hasStartOfFrame(file, 0, incarnation, nextSequence);
+    }
   }
 
   private long replayFile(WalFileReader file, long incarnation, Consumer<WalRecord> consumer) {

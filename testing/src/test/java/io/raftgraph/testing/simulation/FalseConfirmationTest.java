@@ -8,6 +8,7 @@ import io.raftgraph.protocol.v1.ConfirmDiskResponse;
 import io.raftgraph.protocol.v1.StatusRequest;
 import io.raftgraph.protocol.v1.StatusResponse;
 import io.raftgraph.protocol.v1.WriteResponse;
+import io.raftgraph.storage.file.FileSystem;
 import io.raftgraph.storage.simulation.SimulatedFileSystem;
 import io.raftgraph.testing.ExpectedFailure;
 import java.nio.charset.StandardCharsets;
@@ -16,6 +17,8 @@ import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Only a dead leader and a rebooted follower have saved a write, and the follower is confirmed. */
 class FalseConfirmationTest {
@@ -63,9 +66,10 @@ class FalseConfirmationTest {
     assertRefusedOrComplete();
   }
 
-  @Test
-  @ExpectedFailure("confirm-disk takes a damaged last WAL frame for an interrupted write")
-  void damagedLastWalFrameIsRefused() {
+  /** The offsets are those of the six fields of the frame's header, and of its body. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 4, 8, 16, 24, 28, 32})
+  void damagedLastWalFrameIsRefused(int offsetInFrame) {
     rebooted
         .disk
         .captureImage()
@@ -74,7 +78,8 @@ class FalseConfirmationTest {
             (path, content) -> {
               int offset = new String(content, StandardCharsets.ISO_8859_1).indexOf(VALUE);
               if (path.endsWith(".wal") && offset >= 0) {
-                rebooted.disk.flipBit(path, (long) offset * Byte.SIZE);
+                long frameOffset = (long) offset - offset % FileSystem.BLOCK_SIZE;
+                rebooted.disk.flipBit(path, (frameOffset + offsetInFrame) * Byte.SIZE);
               }
             });
 

@@ -1,6 +1,7 @@
 package io.raftgraph.testing.simulation;
 
 import static io.raftgraph.testing.simulation.Scheduler.SECOND_NS;
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -172,7 +173,10 @@ class FenceTest {
   @Test
   void lostMajorityThatReturnsServesNothingAndKeepsItsLogs() {
     Machine survivor = cluster.getMachine(3);
-    long lastIndex = shard.getReplica(cluster.getMachine(1)).getAppliedIndex();
+    Map<Machine, Long> appliedIndexes =
+        cluster.getMachines().stream()
+            .collect(
+                toMap(machine -> machine, machine -> shard.getReplica(machine).getAppliedIndex()));
     cluster.getOtherMachines(survivor).forEach(shard::stopNode);
     shard.forceLeader(survivor);
 
@@ -181,7 +185,8 @@ class FenceTest {
 
     for (Machine machine : cluster.getOtherMachines(survivor)) {
       assertThat(shard.getReplica(machine).isCurrent()).isFalse();
-      assertThat(shard.getReplica(machine).getRaft().lastIndex()).isGreaterThanOrEqualTo(lastIndex);
+      assertThat(shard.getReplica(machine).getRaft().lastIndex())
+          .isGreaterThanOrEqualTo(appliedIndexes.get(machine));
     }
     assertThatThrownBy(() -> shard.forceLeader(cluster.getMachine(1)))
         .hasMessageContaining("is fenced");

@@ -51,7 +51,6 @@ class StaleWitnessTest {
   }
 
   @Test
-  @ExpectedFailure("a leader that was suspended with its clocks repairs an emptied majority")
   void suspendedLeaderDoesNotContinueWithoutTheWritesOfAnEmptiedMajority() {
     try (BlockingCluster cluster = new BlockingCluster(1, Map.of())) {
       VertexId vertex = BlockingCluster.findVertex("account", 0);
