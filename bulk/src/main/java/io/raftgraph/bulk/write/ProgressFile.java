@@ -78,7 +78,10 @@ public final class ProgressFile {
     this.path = PrivateFiles.resolveLinks(path);
     this.errorOutput = errorOutput;
     batch = options.batch();
-    history = new HistoryCheck(routing.getClusterMap(), "run the import without --resume");
+    history =
+        new HistoryCheck(
+            routing.getClusterMap(),
+            "repeat the command with --resume, which starts at the first row");
     StringBuilder identity =
         new StringBuilder()
             .append(routing.getClusterMap().getHistoryId())
@@ -152,10 +155,15 @@ public final class ProgressFile {
           path
               + " belongs to other files, other options, another cluster or another release; run the import without --resume");
     }
-    if (saved.recoveryPlanId != HistoryCheck.getPlanId(history.map())) {
-      throw history.createError();
-    }
     batch = saved.resolveBatch();
+    // A file of release 0.4.0 has no plan id, so it may be older than any plan.
+    if (saved.recoveryPlanId != HistoryCheck.getPlanId(history.map())) {
+      errorOutput.println(
+          "admin force-leader may have lost the rows that "
+              + path
+              + " counts; starting at the first row.");
+      return Optional.of(createProgress(new ImportTotals(), 0));
+    }
     errorOutput.println("Resuming after " + saved.totals.getRowCount() + " rows.");
     return Optional.of(saved);
   }
@@ -165,17 +173,7 @@ public final class ProgressFile {
     requireLatestRun();
     try {
       PrivateFiles.replaceFile(
-          path,
-          JsonLinesTable.MAPPER.writeValueAsBytes(
-              new SavedProgress(
-                  FORMAT_VERSION,
-                  fingerprint,
-                  totals,
-                  rejectsBytes,
-                  writerEpoch,
-                  HistoryCheck.getPlanId(history.map()),
-                  Objects.requireNonNullElse(batch, DerivedKeys.DEFAULT_BATCH),
-                  null)));
+          path, JsonLinesTable.MAPPER.writeValueAsBytes(createProgress(totals, rejectsBytes)));
 
     } catch (IOException e) {
       if (!hasWarned) {
@@ -183,6 +181,18 @@ public final class ProgressFile {
       }
       hasWarned = true;
     }
+  }
+
+  private SavedProgress createProgress(ImportTotals totals, long rejectsBytes) {
+    return new SavedProgress(
+        FORMAT_VERSION,
+        fingerprint,
+        totals,
+        rejectsBytes,
+        writerEpoch,
+        HistoryCheck.getPlanId(history.map()),
+        Objects.requireNonNullElse(batch, DerivedKeys.DEFAULT_BATCH),
+        null);
   }
 
   public void deleteFile() throws IOException {

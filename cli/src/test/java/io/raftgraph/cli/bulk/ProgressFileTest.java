@@ -34,14 +34,21 @@ class ProgressFileTest {
   }
 
   @Test
-  void progressFromBeforeARecoveryPlanIsRefusedAndItsRunIsStillFenced() throws IOException {
-    ProgressFile earlierRun = startRun(null);
+  void resumeAfterARecoveryPlanStartsAtTheFirstRowOfTheSameBatch() throws IOException {
+    ImportTotals totals = new ImportTotals();
+    totals.createdCount = 5;
+    ProgressFile earlierRun = startRun("monday");
+    earlierRun.saveProgress(totals, 0);
     routing.getClusterMapBuilder().addRecoveryPlansBuilder().setId(7);
 
-    assertThatThrownBy(createProgressFile(null)::loadProgress)
-        .hasMessageContainingAll("force-leader", "without --resume");
-    startRun(null);
-    assertThat(createProgressFile(null).loadProgress()).isPresent();
+    ProgressFile laterRun = createProgressFile(null);
+    ProgressFile.SavedProgress saved = laterRun.loadProgress().orElseThrow();
+    assertThat(saved.totals().getRowCount()).isZero();
+    assertThat(saved.resolveBatch()).isEqualTo("monday");
+
+    laterRun.saveProgress(totals, 0);
+    assertThat(createProgressFile(null).loadProgress().orElseThrow().totals().getRowCount())
+        .isEqualTo(5);
     assertThatThrownBy(earlierRun::deleteFile).hasMessageStartingWith("FENCED");
   }
 
