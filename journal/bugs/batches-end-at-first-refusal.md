@@ -5,4 +5,5 @@
 - Cause: reads and commits had separate retry rules, and a commit left every retry to the driver. Cypher's requests also held no admitted bytes, so one native request at the limit displaced all that were queued.
 - Fix: one `RetryPolicy` for both. After a committed batch, every transient refusal is retried until the timeout; before it, only `OVERLOADED` of a bulk statement. `RequestBatch` passes the loop's admission control.
 - Test: `RefusalTest`. The admission has no test of its own.
+- Remaining: such a statement is slow. Beside 200 bulk connections on three busy cores, it committed 5 or 6 batches in 40 s and then timed out. Each batch takes three requests in a row, and each waits up to 2 s in the bulk queue.
 - Cost: Cypher's requests now count towards `admission.max_pending_requests` and its size.

@@ -40,14 +40,14 @@ final class RetryPolicy {
     if (budget.isCancelled()) {
       throw Budget.createCancellationError();
     }
-    CypherException refusal = NativeErrors.convertError(error);
     if (!isRetried) {
-      throw refusal;
+      throw NativeErrors.convertError(error);
     }
     if (budget.getRemainingTime().isNegative()) {
+      // The refusal's own message advises a retry, which would repeat the committed batches.
       throw new CypherException(
           ErrorKind.TIMED_OUT,
-          budget.createTimeoutError().getMessage() + ". The last refusal: " + refusal.getMessage());
+          budget.createTimeoutError().getMessage() + " while it retried after " + error.getCode());
     }
     budget.checkDeadline();
   }

@@ -94,7 +94,7 @@ class RefusalTest {
     writeRefusals = number -> number > 0 ? Errors.createDetail(ErrorCode.OVERLOADED, "full") : null;
 
     assertThat(catchError(() -> runStatement(BATCHES)))
-        .hasMessageContainingAll("1 transactions had committed", "timeout", "full");
+        .hasMessageContainingAll("1 transactions had committed", "timeout", "OVERLOADED");
   }
 
   @Test
