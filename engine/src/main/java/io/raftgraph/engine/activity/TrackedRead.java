@@ -111,6 +111,11 @@ final class TrackedRead implements RequestContext {
   }
 
   @Override
+  public int getMaxWriteBytes() {
+    return client.getMaxWriteBytes();
+  }
+
+  @Override
   public long getDeadlineTimeMs() {
     return client.getDeadlineTimeMs();
   }

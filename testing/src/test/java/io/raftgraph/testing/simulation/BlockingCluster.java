@@ -343,9 +343,15 @@ public final class BlockingCluster implements AutoCloseable {
     return ClientConnection.parseMessage(parser, response.resultNow());
   }
 
-  /** Calls a random node. */
+  /** Calls a random node that runs. */
   public <T> T call(MessageLite request, Parser<T> parser) {
-    return call(1 + scheduler.getRandom().nextInt(NODE_COUNT), request, parser);
+    List<Machine> machines =
+        cluster.getMachines().stream()
+            .limit(NODE_COUNT)
+            .filter(machine -> machine.process != null)
+            .toList();
+    return call(
+        machines.get(scheduler.getRandom().nextInt(machines.size())).nodeId, request, parser);
   }
 
   public WriteResponse write(List<Mutation> mutations) {

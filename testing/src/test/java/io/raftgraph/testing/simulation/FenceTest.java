@@ -177,6 +177,8 @@ class FenceTest {
         cluster.getMachines().stream()
             .collect(
                 toMap(machine -> machine, machine -> shard.getReplica(machine).getAppliedIndex()));
+    // A replica may apply an entry that the other two have committed before it has synced it.
+    shard.scheduler.runFor(SECOND_NS / 10);
     cluster.getOtherMachines(survivor).forEach(shard::stopNode);
     shard.forceLeader(survivor);
 

@@ -23,6 +23,10 @@ final class CheckpointTriggerTest {
     try (BlockingCluster cluster =
         new BlockingCluster(1, Map.of("checkpoint.log.size", LOG_BYTES / 1024 + "KiB"))) {
       VertexId vertex = BlockingCluster.findVertex("account", 0);
+      // The entry that logs the feature level starts a checkpoint.
+      cluster.runFor(Duration.ofSeconds(3));
+      Replica leader = cluster.getReplica(cluster.findLeader(0).orElseThrow(), 0);
+      long firstIndex = leader.getAppliedState().getSnapshotId().index();
       for (int first = 0; first < EDGE_COUNT; first += edgesPerRequest) {
         cluster.write(
             IntStream.range(first, first + edgesPerRequest)
@@ -32,13 +36,12 @@ final class CheckpointTriggerTest {
                             vertex, "transfer", vertex, "k" + index, Map.of("amount", index)))
                 .toList());
       }
-      Replica leader = cluster.getReplica(cluster.findLeader(0).orElseThrow(), 0);
       assertThat(leader.getState().getCompressionSavingBytes()).isGreaterThan(LOG_BYTES / 4);
-      assertThat(leader.getAppliedState().getSnapshotId().index()).isZero();
+      assertThat(leader.getAppliedState().getSnapshotId().index()).isEqualTo(firstIndex);
 
       cluster.runFor(Duration.ofSeconds(10));
 
-      assertThat(leader.getAppliedState().getSnapshotId().index() > 0).isEqualTo(isBulk);
+      assertThat(leader.getAppliedState().getSnapshotId().index() > firstIndex).isEqualTo(isBulk);
     }
   }
 }
