@@ -18,9 +18,7 @@ class SafeToStopTest {
   void replicaWithStalledDiskDoesNotCountInAnIdleShard() {
     ScriptedShard shard = new ScriptedShard(Map.of());
     try (SimulatedCluster cluster = shard.cluster) {
-      shard.simulation.clients.stopLoad();
-      shard.scheduler.runFor(SECOND_NS);
-      assertThat(isSafeToStop(shard, 1)).isTrue();
+      stopLoadAndAwaitRepairs(shard);
 
       cluster.getMachine(3).stallsWalSyncs = true;
       assertThat(isSafeToStop(shard, 1)).isFalse();
@@ -88,7 +86,7 @@ class SafeToStopTest {
   void replicaWithADamagedSegmentCountsOnlyAfterItsRepair() {
     ScriptedShard shard = new ScriptedShard(ScriptedShard.SLOW_BACKFILL_SETTINGS);
     try (SimulatedCluster cluster = shard.cluster) {
-      shard.simulation.clients.stopLoad();
+      stopLoadAndAwaitRepairs(shard);
       SegmentLog log = shard.corruptSealedSegments(cluster.getMachine(3));
 
       assertThat(isSafeToStop(shard, 1)).isFalse();
@@ -132,6 +130,16 @@ class SafeToStopTest {
       assertThat(checkSafeToStop(shard, 2, 4).getShardsAtRiskList()).contains(0);
       assertThat(shard.getReplica(destination).getRaft().configuration().isVoter(4)).isFalse();
     }
+  }
+
+  /** The small tail of {@link ScriptedShard} can make a healthy follower copy segments. */
+  private static void stopLoadAndAwaitRepairs(ScriptedShard shard) {
+    shard.simulation.clients.stopLoad();
+    int secondCount = 0;
+    do {
+      assertThat(++secondCount).as("seconds until all replicas are complete").isLessThan(60);
+      shard.scheduler.runFor(SECOND_NS);
+    } while (!isSafeToStop(shard, 1) || !isSafeToStop(shard, 3));
   }
 
   private static boolean isSafeToStop(ScriptedShard shard, int nodeId) {
