@@ -19,6 +19,8 @@ Every figure below is from its entry, which has the machine, the load and the no
 | [bookmarks-after-override](bookmarks-after-override.md) | What does a bookmark mean after `force-leader`? | The epoch forms its high bits. Its override was **replaced** by [fence-and-rebuild](fence-and-rebuild.md) | Not measured |
 | [confirm-disk](confirm-disk.md) | How does a shard with one dead and one rebooted voter resume? | An operator confirms the disk, if only its witness is missing | Not measured |
 | [rolling-upgrades](rolling-upgrades.md) | How do two releases share a cluster? | A feature level in the map, which each group logs; pinned formats | None of 50,774 operations failed through ten restarts |
+| [credential-witness](credential-witness.md) | Which nodes may vouch for their credentials? | Only those whose cache matches a digest that a reboot erases | Not measured |
+| [abandoned-histories](abandoned-histories.md) | How is an abandoned history kept from serving? | Fresh evidence of a majority, and files that count only within their epoch | Not measured |
 
 ## Failover and slow nodes
 
@@ -48,6 +50,10 @@ Every figure below is from its entry, which has the machine, the load and the no
 | [attribution](attribution.md) | How does a change name its request? | Two fields at the end of the logged change; the schema selects them | None in speed: the principal costs 6% of stream bytes, and with the request id 18% |
 | [audit-log](audit-log.md) | Where are erasures and admin calls recorded? | In synced files of the receiving node, before the action | Not measured |
 | [window-aggregates](window-aggregates.md) | How is a hub's 24-hour sum made independent of its window? | A tree of summaries per long list, derived on the heap | From 21-35 to 21,500-28,000 queries/s at 120,000 edges |
+| [write-memory](write-memory.md) | What bounds the heap of large writes? | Cursors, and a budget per node | Not measured |
+| [request-ids-in-an-outage](request-ids-in-an-outage.md) | How is an id checked while its home shard has no majority? | The remaining replicas answer; the rest has a proof | Not measured |
+| [erasure-and-updates](erasure-and-updates.md) | What happens to an edge that is updated during an erasure? | It is erased too | Not measured |
+| [delete-in-an-outage](delete-in-an-outage.md) | Can a plain delete cover an unreachable shard? | No; the entry has the argument | None |
 
 ## Storage
 
@@ -102,6 +108,9 @@ Every figure below is from its entry, which has the machine, the load and the no
 | [cypher-on-the-cluster](cypher-on-the-cluster.md) | How does Cypher read, commit, and yield to risk checks? | Probes with growing limits; commits in phases; long statements take turns on an eighth of the cores | With 12 runaways, check p99 5 to 9 ms instead of 45 to 61 |
 | [merge-without-key](merge-without-key.md) | How do concurrent `MERGE`s without a key create one element? | Keys derived from the pattern, searched by doubling and bisection | One more read per created node; three races remain |
 | [bolt](bolt.md) | Where does Bolt listen, and what does a check in Cypher cost? | No default port; one virtual thread per connection; one quorum round per statement | 2.7 to 2.9 times the native CPU, which misses the target, and 3.5 to 5.0 times the checks of Neo4j ([later runs](peers.md#release-040)) |
+| [cypher-read-validation](cypher-read-validation.md) | What does a Cypher commit expect? | Every read of its statement, whatever the plan | The unfixed code failed 21 of 24 seeded runs |
+| [cypher-in-half-waits](cypher-in-half-waits.md) | How does a statement wait for in halves? | Like a native no-op or delete | Not measured |
+| [repeated-cypher-transactions](repeated-cypher-transactions.md) | Can a repeated transaction be recognized? | Only with a request id | Not measured |
 
 ## The traversal index
 
@@ -127,6 +136,8 @@ Every figure below is from its entry, which has the machine, the load and the no
 | [snapshot-pins](snapshot-pins.md) | How long does a stream's snapshot last? | Until its release or 6 hours, as a file on every replica | Not measured |
 | [stream-command-output](stream-command-output.md) | What acknowledges a line of `raftgraph stream`? | `--exec`; a pipe is refused | Not measured |
 | [kafka-connector](kafka-connector.md) | How do changes reach Kafka without a gap? | Tokens as offsets, and only starts that a restart repeats | JSON text copies 2.4 times as many records as maps |
+| [reconnect-storm](reconnect-storm.md) | Why did 300 reconnecting consumers never catch up? | Queued calls report that they wait and are cancelled; reads grow with the queue | From never to about 20 s |
+| [kafka-record-positions](kafka-record-positions.md) | How does a reader order records without exactly-once support? | Each record names its predecessor, and snapshots are held apart | Right in 3,000 seeded interleavings |
 
 ## Import, deletion and backup
 
@@ -138,6 +149,9 @@ Every figure below is from its entry, which has the machine, the load and the no
 | [archive](archive.md) | How does a restore to a time make both halves of every edge agree? | Only causally consistent cuts are archived, so a restore copies files and needs no rebuild | A restore of 30M edges in 14-17 s, and a promotion in 11 s |
 | [lifecycle-and-backup](lifecycle-and-backup.md) | How do deletion, expiry and backup run online? | Steps without a logged cursor, expiry paced per loop, and logical backups | Read p99 during expiry from 203-254 to 6-12 ms, at a sixth of the rate |
 | [erasure-in-an-outage](erasure-in-an-outage.md) | May an erasure proceed while a shard is silent? | No: it starts only when every shard has answered | Not measured |
+| [archive-times](archive-times.md) | Which times does an archive trust? | Only those that confirmed clocks identify | The unfixed code failed 10 of 20 seeds |
+| [restore-runs](restore-runs.md) | What may a repeated or overlapping restore change? | Founding belongs to one run | Not measured |
+| [import-key-secret](import-key-secret.md) | How do derived keys hide their rows? | A secret of the cluster, beside the keys of earlier releases | Not measured |
 
 ## Threads, network and overload
 
