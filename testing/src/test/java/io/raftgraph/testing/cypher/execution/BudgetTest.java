@@ -57,6 +57,25 @@ class BudgetTest {
         .isEqualTo(ErrorKind.TIMED_OUT);
   }
 
+  /** An expected failure: a deleting statement remembers the reads of rows that it has dropped. */
+  @Test
+  void cleanupThatDeletesNothingNeedsMemoryForEachVertexWithAnEdge() {
+    TestDatabase loops = new TestDatabase();
+    loops.run("UNWIND range(1, 2000) AS i CREATE (a:n)-[:e]->(a)");
+    Limits limits = new Limits(TestDatabase.LIMITS.timeout(), 3L << 19, 10_000, 10_000);
+    String match = "MATCH (a:n) WHERE NOT (a)--() ";
+
+    loops.run(loops.compile(match + "SET a.x = 1"), Map.of(), TestDatabase.createBudget(limits));
+    assertThat(
+            TestDatabase.catchError(
+                () ->
+                    loops.run(
+                        loops.compile(match + "DETACH DELETE a"),
+                        Map.of(),
+                        TestDatabase.createBudget(limits))))
+        .hasMessageContaining("bytes of memory");
+  }
+
   @Test
   void rowsThatRepeatAReadBeforeAWriteShareItsMemory() {
     TestDatabase hub = new TestDatabase();
