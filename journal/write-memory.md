@@ -26,4 +26,7 @@ The wrong guess was that the size of an operation tells whether a buffer has gro
 
 The charge is computed from a leader's pending entries and outboxes, and not by pairs of calls, so no path can leak it. These options were compared by reasoning.
 
-Followers have no budget of their own. They hold what the leaders on other nodes have admitted, which in a large cluster can exceed one node's budget while that follower's disk is slow.
+The first version counted only leaders. It passed the large edge updates of `WriteLimitsIT` with 64 shards and 1 GiB twice, and then two nodes exited in a run whose CPUs were so busy that leaders stepped down.
+Their logs were lost, so the cause is inferred: a leader's charge ended with its term, while its outbox stayed on every replica. A node now also samples the outboxes and unapplied entries of all its replicas, and its leaders refuse large writes above three times the limit.
+
+A follower refuses nothing. It holds what the leaders on other nodes have admitted, which in a large cluster can exceed its budget while only its own disk is slow.

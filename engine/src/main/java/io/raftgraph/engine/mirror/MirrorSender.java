@@ -58,14 +58,6 @@ public final class MirrorSender {
     return backlogBytes;
   }
 
-  /** Returns the length of all untrimmed mirrors. */
-  public long getOutboxBytes() {
-    return untrimmedTargets.stream()
-        .mapToObj(state::getLink)
-        .mapToLong(link -> link.getBytesAfter(link.getHead()))
-        .sum();
-  }
-
   /** Returns the shards that have yet to save a mirror. */
   BitSet findUnsavedTargets() {
     BitSet targets = new BitSet();

@@ -1,12 +1,15 @@
 package io.raftgraph.engine.write;
 
 import io.raftgraph.engine.mirror.MirrorSender;
+import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Node;
 import io.raftgraph.engine.runtime.Setting;
 import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.protocol.Limits;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.raft.Entry;
 import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -23,6 +26,8 @@ public final class ChangeBudget {
 
   private static final long MIN_LIMIT_BYTES = 2L * Limits.MAX_CHANGE_BYTES_PER_SHARD;
   private static final long MIN_SHARE_BYTES = 64 << 10;
+  private static final int REPLICAS_PER_LEADER = 3;
+  private static final long SAMPLE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long UPDATE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(10);
 
   static final Setting<Long> LIMIT =
@@ -37,10 +42,39 @@ public final class ChangeBudget {
                   : Setting.parseSize(text));
 
   private final AtomicLong usedBytes = new AtomicLong();
+
+  /** The same for all replicas, because a change stays on the heap when its leader steps down. */
+  private final AtomicLong replicaBytes = new AtomicLong();
+
   private final long limitBytes;
 
   public ChangeBudget(Node node) {
     limitBytes = Math.max(MIN_LIMIT_BYTES, node.getConfig().settings().get(LIMIT));
+  }
+
+  /** Starts sampling the replicas of {@code loop}. */
+  void monitorLoop(EngineLoop loop, Replicas replicas) {
+    AtomicLong loopBytes = new AtomicLong();
+    loop.scheduleRepeating(
+        SAMPLE_INTERVAL_NS,
+        () -> {
+          long byteCount = replicas.getAll().stream().mapToLong(this::measureExcessBytes).sum();
+          replicaBytes.addAndGet(byteCount - loopBytes.getAndSet(byteCount));
+        });
+  }
+
+  private long measureExcessBytes(Replica replica) {
+    long byteCount = replica.getState().getOutboxBytes();
+    if (replica.getRaft().lastIndex() > replica.getAppliedIndex()) {
+      for (Entry entry : replica.getRaft().listUnappliedEntries()) {
+        byteCount += entry.payload().length;
+      }
+    }
+    return Math.max(0, byteCount - getShareBytes(replica));
+  }
+
+  private long getShareBytes(Replica replica) {
+    return Math.max(MIN_SHARE_BYTES, limitBytes / replica.getState().getShardCount());
   }
 
   /** The charge of one leader during one term. Owned by its loop. */
@@ -55,7 +89,7 @@ public final class ChangeBudget {
     Account(Replica leader, MirrorSender sender) {
       this.leader = leader;
       this.sender = sender;
-      shareBytes = Math.max(MIN_SHARE_BYTES, limitBytes / leader.getState().getShardCount());
+      shareBytes = getShareBytes(leader);
     }
 
     /**
@@ -68,7 +102,8 @@ public final class ChangeBudget {
     void chargeRequest(BitSet targetShards, int stagedBytes) {
       long pendingBytes = leader.getEvaluator().getPendingBytes() + stagedBytes;
       if (pendingBytes + sender.getBacklogBytes() > shareBytes
-          && setCharge(pendingBytes) > limitBytes
+          && (setCharge(pendingBytes) > limitBytes
+              || replicaBytes.get() / REPLICAS_PER_LEADER > limitBytes)
           && pendingBytes + targetShards.stream().mapToLong(sender::getBacklogBytes).sum()
               > shareBytes) {
         throw new RaftGraphException(
@@ -93,7 +128,7 @@ public final class ChangeBudget {
     /** Returns the charges of the node. */
     private long setCharge(long pendingBytes) {
       long previousBytes = chargedBytes;
-      chargedBytes = Math.max(0, pendingBytes + sender.getOutboxBytes() - shareBytes);
+      chargedBytes = Math.max(0, pendingBytes + leader.getState().getOutboxBytes() - shareBytes);
       if (chargedBytes > 0 && !isUpdateScheduled) {
         isUpdateScheduled = true;
         leader

@@ -88,6 +88,7 @@ public final class Writes {
                 coordinator.handleRequest(bytes, offset, length, context));
     KeyClaims.install(loop);
     memoryLimit.monitorLoop(loop, replicas);
+    changeBudget.monitorLoop(loop, replicas);
 
     WriteAdmission admission = new WriteAdmission(loop.getSettings(), capacity, deletions);
     ShardWriteHandler writeHandler =

@@ -71,9 +71,6 @@ public final class Evaluator {
   /** The length of the largest array that a call for the open entry has passed. */
   private int maxInputBytes;
 
-  /** The locks of {@link #mutations}, which replacing it would release. */
-  private int lockCount;
-
   private long loggedTimeMs;
 
   /** The latest time that {@link #advanceOutcomeTime} has logged. */
@@ -305,11 +302,10 @@ public final class Evaluator {
         }
         mutations.deleteEdgeAtVersion(mutation.decode(input), lockedEdges);
       }
-      lockCount += lockedEdges.size();
       return lockedEdges;
     } catch (RuntimeException e) {
       rollBack(startSize, startSequence);
-      mutations.unlockEdges(lockedEdges);
+      runningDeletions.unlockEdges(lockedEdges);
       throw e;
     } finally {
       endCall();
@@ -318,8 +314,7 @@ public final class Evaluator {
 
   /** Releases a result of {@link #deleteEdgesAtVersions}. */
   public void unlockEdges(List<Slice> lockedEdges) {
-    lockCount -= lockedEdges.size();
-    mutations.unlockEdges(lockedEdges);
+    runningDeletions.unlockEdges(lockedEdges);
   }
 
   /** Returns a view of the {@link UpdatedEdges} of the erasure under {@code key}. */
@@ -499,7 +494,7 @@ public final class Evaluator {
       mirrors.releaseBuffers();
       schema.releaseBuffers();
       mutation = new MutationView();
-      mutations = lockCount == 0 ? createMutationEvaluator() : mutations;
+      mutations = createMutationEvaluator();
     }
   }
 

@@ -4,6 +4,7 @@ import io.raftgraph.graph.log.ChangeView;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,7 @@ public final class MirrorLink {
   /** The untrimmed mirrors: each a varint version and a length-prefixed change. */
   private WireWriter outbox = new WireWriter(0);
 
+  private final LongConsumer sizeListener;
   private long trimmedBytes;
   private long trimmedVersion;
   private long tailVersion;
@@ -42,6 +44,15 @@ public final class MirrorLink {
   private long peerIndex;
 
   private boolean isDiverged;
+
+  public MirrorLink() {
+    this(_ -> {});
+  }
+
+  /** {@code sizeListener} gets each change of the outbox's length. */
+  MirrorLink(LongConsumer sizeListener) {
+    this.sizeListener = sizeListener;
+  }
 
   /** Returns the version of the last mirror for the peer, or 0. */
   public long getTailVersion() {
@@ -145,6 +156,7 @@ public final class MirrorLink {
   int append(long version, Slice change) {
     int start = outbox.size();
     change.writeDelimited(outbox.writeVarint(version));
+    sizeListener.accept(outbox.size() - start);
     return outbox.size() - start;
   }
 
@@ -196,6 +208,7 @@ public final class MirrorLink {
             : outbox.clear();
     remaining.writeTo(outbox);
     trimmedBytes += byteCount;
+    sizeListener.accept(-byteCount);
   }
 
   void encode(WireWriter output) {
@@ -214,6 +227,7 @@ public final class MirrorLink {
     isDiverged = input.readBoolean();
     tailVersion = input.readVarint();
     outbox.writeRaw(input.readBytes());
+    sizeListener.accept(outbox.size());
   }
 
   private int getBufferOffset(OutboxPosition position) {

@@ -35,6 +35,7 @@ final class MirrorLinks {
   private final @Nullable MirrorLink[] links;
   private final ArrayDeque<DeferredEntry> deferredEntries = new ArrayDeque<>();
   private long deferredBytes;
+  private long outboxBytes;
 
   /** The version of the last deferred mirror of the entry that is being applied, or 0. */
   private long lastDeferredVersion;
@@ -60,7 +61,7 @@ final class MirrorLinks {
   MirrorLink getLink(int peerShard) {
     MirrorLink link = links[peerShard];
     if (link == null) {
-      link = new MirrorLink();
+      link = new MirrorLink(byteCount -> outboxBytes += byteCount);
       links[peerShard] = link;
     }
     return link;
@@ -74,6 +75,10 @@ final class MirrorLinks {
       }
     }
     return false;
+  }
+
+  long getOutboxBytes() {
+    return outboxBytes;
   }
 
   long getDeferredBytes() {

@@ -18,13 +18,13 @@ import io.raftgraph.protocol.v1.Filter;
 import io.raftgraph.protocol.v1.MergeLock;
 import io.raftgraph.protocol.v1.MutationResult.Outcome;
 import io.raftgraph.protocol.v1.UnchangedEdges;
-import io.raftgraph.protocol.wire.WireWriter;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Turns single mutations into changes of the open entry. */
+/**
+ * Turns single mutations into changes of the open entry. It must keep no state between requests,
+ * because the {@link Evaluator} replaces it to release its buffers.
+ */
 final class MutationEvaluator {
   private record CompiledFilter(Slice encoded, PropertyFilter filter) {}
 
@@ -40,10 +40,6 @@ final class MutationEvaluator {
   private final MergeLocks mergeLocks;
   private final PropertyMerger merger = new PropertyMerger();
   private final ChangeView edgeChange = new ChangeView();
-
-  /** The edges whose puts wait for another shard's erasure, by {@link #encodeIdentity}. */
-  private final Set<Slice> lockedEdges = new HashSet<>();
-
   private @Nullable CompiledFilter lastFilter;
 
   MutationEvaluator(
@@ -100,13 +96,8 @@ final class MutationEvaluator {
     if (edge != null && edge.version == delete.expectedVersion) {
       appendEdgeChange(delete, edge, null, edge.timestampMs);
     } else if (edge != null && delete.cause == Cause.ERASURE) {
-      locks.add(encodeIdentity(delete));
-      lockedEdges.add(locks.getLast());
+      locks.add(runningDeletions.lockEdge(delete));
     }
-  }
-
-  void unlockEdges(List<Slice> locks) {
-    locks.forEach(lockedEdges::remove);
   }
 
   private void putVertex(MutationView put) {
@@ -147,7 +138,8 @@ final class MutationEvaluator {
 
   private void putEdge(MutationView put) {
     Element edge = findEdge(put);
-    if (edge != null && (runningDeletions.isBeingErased(put, edge) || isLocked(put))) {
+    if (edge != null
+        && (runningDeletions.isBeingErased(put, edge) || runningDeletions.isLocked(put))) {
       throw new RejectedException(Rejection.DELETION_IN_PROGRESS);
     }
     checkVersionIsCurrent(put, edge);
@@ -210,8 +202,8 @@ final class MutationEvaluator {
     edgeChange.edgeVersion = entry.nextSequence() + versionOffset;
     boolean isErased =
         after == null && before != null && runningDeletions.isBeingErased(mutation, before);
-    if (after == null && !lockedEdges.isEmpty()) {
-      lockedEdges.remove(encodeIdentity(mutation));
+    if (after == null) {
+      runningDeletions.unlockEdge(mutation);
     }
     PendingGraph.setImages(edgeChange, before, after, isErased ? Cause.ERASURE : mutation.cause);
     graph.appendEdgeChange(edgeChange);
@@ -219,17 +211,6 @@ final class MutationEvaluator {
       graph.appendMirror(edgeChange);
     }
     return edgeChange.edgeVersion;
-  }
-
-  private boolean isLocked(MutationView mutation) {
-    return !lockedEdges.isEmpty() && lockedEdges.contains(encodeIdentity(mutation));
-  }
-
-  private static Slice encodeIdentity(MutationView edge) {
-    WireWriter output = new WireWriter();
-    List.of(edge.vertex, edge.label, edge.target, edge.key)
-        .forEach(field -> field.writeDelimited(output));
-    return Slice.of(output.toByteArray());
   }
 
   private @Nullable Element findEdge(MutationView mutation) {

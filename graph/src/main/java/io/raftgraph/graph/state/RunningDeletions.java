@@ -7,9 +7,11 @@ import io.raftgraph.graph.mutation.Rejection.RejectedException;
 import io.raftgraph.graph.state.PendingGraph.Element;
 import io.raftgraph.graph.store.EdgeDirection;
 import io.raftgraph.graph.store.Slice;
+import io.raftgraph.protocol.wire.WireWriter;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -26,6 +28,10 @@ final class RunningDeletions {
   private final UpdatedEdges updatedEdges;
   private final Set<Slice> verticesBeingDeleted = new HashSet<>();
   private final Map<Slice, Map<String, Deletion>> deletionsByVertexAndKey = new HashMap<>();
+
+  /** The edges whose puts wait for another shard's erasure, by {@link #encodeIdentity}. */
+  private final Set<Slice> lockedEdges = new HashSet<>();
+
   private long byteCount;
 
   RunningDeletions(ShardState state, Evaluator evaluator, PendingGraph graph) {
@@ -120,6 +126,34 @@ final class RunningDeletions {
 
   Set<UpdatedEdges.Edge> getUpdatedEdges(String key) {
     return updatedEdges.getEdges(key);
+  }
+
+  /** Returns the argument for {@link #unlockEdges}. */
+  Slice lockEdge(MutationView edge) {
+    Slice identity = encodeIdentity(edge);
+    lockedEdges.add(identity);
+    return identity;
+  }
+
+  boolean isLocked(MutationView edge) {
+    return !lockedEdges.isEmpty() && lockedEdges.contains(encodeIdentity(edge));
+  }
+
+  void unlockEdge(MutationView edge) {
+    if (!lockedEdges.isEmpty()) {
+      lockedEdges.remove(encodeIdentity(edge));
+    }
+  }
+
+  void unlockEdges(List<Slice> identities) {
+    identities.forEach(lockedEdges::remove);
+  }
+
+  private static Slice encodeIdentity(MutationView edge) {
+    WireWriter output = new WireWriter();
+    List.of(edge.vertex, edge.label, edge.target, edge.key)
+        .forEach(field -> field.writeDelimited(output));
+    return Slice.of(output.toByteArray());
   }
 
   private void trackUpdate(String key, Deletion erasure, int sourceShard, ChangeView mirror) {

@@ -287,6 +287,11 @@ public final class ShardState implements AutoCloseable {
     return graph.getMemoryBytes() + outcomes.getMemoryBytes();
   }
 
+  /** Returns the length of the untrimmed mirrors that this replica has copied to its outboxes. */
+  public long getOutboxBytes() {
+    return links.getOutboxBytes();
+  }
+
   public long getOutcomeBytes() {
     return outcomes.getMemoryBytes();
   }
