@@ -114,6 +114,23 @@ final class ErasureCoverageTest {
   }
 
   @Test
+  @ExpectedFailure(
+      "a running delete of in edges removes an edge that another shard has put unchanged")
+  void equalPutFromAnotherShardSurvivesARunningDelete() {
+    List<Mutation> puts =
+        IntStream.range(0, 3000)
+            .mapToObj(key -> Mutations.putEdge(payer, "paid", payee, "k" + key, key, Map.of()))
+            .toList();
+    cluster.write(puts);
+    CompletableFuture<byte[]> delete =
+        cluster.send(targetNodeId, Mutations.createRequest(Mutations.deleteVertex(payee)));
+    cluster.runUntil(() -> !cluster.getChanges(sourceShard).getLast().hasAfter());
+    cluster.call(sourceNodeId, Mutations.createRequest(puts.getFirst()), WriteResponse.parser());
+    cluster.runUntil(delete::isDone);
+    assertThat(readPayees()).as("the edge that was put during the delete").hasSize(1);
+  }
+
+  @Test
   void edgeAddedAfterItsShardHasReturnedSurvives() {
     int thirdShard =
         IntStream.range(1, BlockingCluster.SHARD_COUNT)
