@@ -1,6 +1,8 @@
-"""Usage: undo_job.py PRINCIPAL < CHANGES. Prints the write requests that undo a principal's writes.
+"""Usage: undo_job.py PRINCIPAL [--recreate] < CHANGES. Prints the requests that undo its writes.
 
 CHANGES is the output of `raftgraph stream` for all shards, from before the first of those writes.
+--recreate also restores deleted elements. No change shows a later erasure of those, so repeat the
+erasures afterwards.
 """
 
 import json
@@ -34,7 +36,7 @@ def invert_changes(first: Json, last: Json) -> Json | None:
     return {f"put_{kind}": {**fields, "properties": first["before"], "replace": True}}
 
 
-def list_mutations(principal: str) -> list[Json]:
+def list_mutations(principal: str, recreates: bool) -> list[Json]:
     changes_by_element: dict[str, list[Json]] = {}
     deleted_vertices = set()
     for change in map(json.loads, sys.stdin):
@@ -54,13 +56,15 @@ def list_mutations(principal: str) -> list[Json]:
         recreates_endpoint = changes[-1]["after"] is None and deleted_vertices & set(endpoints)
         if recreates_endpoint or not all(change["undoable"] for change in changes):
             print(f"skipped, because of an erasure or another writer: {element}", file=sys.stderr)
+        elif changes[0]["before"] is not None and changes[-1]["after"] is None and not recreates:
+            print(f"skipped, because it is deleted; see --recreate: {element}", file=sys.stderr)
         elif mutation := invert_changes(changes[0], changes[-1]):
             mutations.append(mutation)
     return sorted(mutations, key=lambda mutation: MUTATION_ORDER.index(next(iter(mutation))))
 
 
-if len(sys.argv) != 2:
+if len(sys.argv) < 2 or sys.argv[2:] not in ([], ["--recreate"]):
     sys.exit(__doc__)
-for mutation in list_mutations(sys.argv[1]):
+for mutation in list_mutations(sys.argv[1], recreates=len(sys.argv) == 3):
     options = {"allow_small_timestamps": True, "allow_large_timestamps": True}
     print(json.dumps({"mutations": [mutation], **options}))

@@ -51,6 +51,8 @@ def test_undo_of_a_bad_job_restores_its_elements_and_keeps_good_writes(tmp_path)
         client.write(mutations=[put_edge(**get_edge_id("good", SHOP))])
         client.write(mutations=[put_edge(**get_edge_id("changed-live"), properties={"amount": 2})])
         run_shell(undo, tmp_path, *command_options)
+        assert not client.get(edge=get_edge_id("deleted"))["found"]
+        run_shell(undo.replace("nightly-job", "nightly-job --recreate"), tmp_path, *command_options)
 
         for key in ("moved", "deleted"):
             edge = client.get(edge=get_edge_id(key))

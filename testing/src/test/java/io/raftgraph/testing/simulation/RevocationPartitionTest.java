@@ -188,6 +188,18 @@ class RevocationPartitionTest {
   }
 
   @Test
+  @ExpectedFailure("a majority without the metadata group confirms its outdated cache")
+  void majorityThatMissedACreationDoesNotCallTheTokenInvalid() {
+    partitionMachines(otherMachines);
+    var request =
+        CreateCredentialRequest.newBuilder().setName("new").addRoles(AccessRole.ROLE_READ);
+    sendRequest(request.build()).join();
+
+    assertThatThrownBy(() -> authenticate(fourthMachine.nodeId, "unknown"))
+        .hasMessageStartingWith("UNAVAILABLE");
+  }
+
+  @Test
   @ExpectedFailure("nodes that have missed two membership changes confirm a revoked token")
   void majorityOfAnOutdatedMapDoesNotConfirmARevokedToken() {
     partitionMachines(otherMachines);
