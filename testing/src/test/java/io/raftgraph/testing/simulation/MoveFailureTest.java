@@ -302,6 +302,14 @@ class MoveFailureTest {
       shard.runUntil(() -> raft.configuration().isVoter(1));
       shard.scheduler.runFor(5 * SECOND_NS);
       Machine destination = replaceNode(shard, 1);
+      // The metadata group must finish its move first, so that only it loses its majority.
+      runInShortStepsUntil(
+          shard, () -> destination.process != null && shard.getReplica(destination) != null);
+      shard.getReplica(destination).getRaft().stop();
+      RaftNode metadataRaft = survivor.process.findReplica(1).getRaft();
+      shard.runUntil(() -> !metadataRaft.configuration().isVoter(1));
+      assertThat(raft.configuration().isVoter(4)).isFalse();
+      cluster.crashNode(destination, 0);
       runInShortStepsUntil(shard, () -> raft.configuration().isVoter(4));
       shard.stopNode(source);
       shard.stopNode(destination);
