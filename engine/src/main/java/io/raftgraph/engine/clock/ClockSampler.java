@@ -26,12 +26,14 @@ final class ClockSampler {
   private final ClusterClock clock;
   private final ClockFile file;
   private final long startNs;
+  private final ServingQuorum servingQuorum;
 
   ClockSampler(EngineLoop loop, ClusterClock clock, ClockFile file) {
     this.loop = loop;
     this.clock = clock;
     this.file = file;
     startNs = loop.getNowNs();
+    servingQuorum = new ServingQuorum(loop.getTopology(), startNs);
   }
 
   void start() {
@@ -73,6 +75,10 @@ final class ClockSampler {
     } else if (hasNoPeer) {
       clock.acceptWallTime();
     }
+    clock.setServingQuorum(
+        servingQuorum.checkQuorum(
+            nodeId -> nodeId == loop.getNodeId() || clock.hasRecentSample(nodeId),
+            loop.getNowNs()));
     for (NodeInfo node : topology.getClusterMap().getNodesList()) {
       if (node.getId() != loop.getNodeId() && topology.isConnected(node.getId())) {
         sendRequest(node.getId());

@@ -106,6 +106,7 @@ public final class ClusterClock {
   private volatile boolean isSynchronized;
   private volatile boolean isConfirmed;
   private volatile boolean isPublishable;
+  private volatile boolean hasServingQuorum;
   private boolean isEstablished;
 
   /** Whether the wall clocks have given a plausible time, which only a peer may still replace. */
@@ -168,16 +169,16 @@ public final class ClusterClock {
   }
 
   /**
-   * Returns retry time for clients, or 0 unless a majority of all nodes took part in choosing it. A
+   * Returns retry time for clients, or 0 unless a majority of all nodes, or a {@link ServingQuorum}, took part in choosing it. A
    * client stamps its writes to every node with this time.
    */
   public long getSynchronizedTimeMs() {
-    return isPublishable ? getRetryTimeMs() : 0;
+    return isPublishable || hasServingQuorum ? getRetryTimeMs() : 0;
   }
 
   /** Returns retry time, which may be too early unless {@link #getSynchronizedTimeMs} has it. */
   public long getRetryTimeMs() {
-    return Math.max(minRetryTime.getTimeMs(), isPublishable ? getTimeMs() : 0);
+    return Math.max(minRetryTime.getTimeMs(), isPublishable || hasServingQuorum ? getTimeMs() : 0);
   }
 
   /** Adopts a retry time that a peer or a log has reached. */
@@ -250,6 +251,17 @@ public final class ClusterClock {
   /** Uses the wall clock until a peer answers. */
   void acceptWallTime() {
     isSynchronized = true;
+  }
+
+  boolean hasRecentSample(int nodeId) {
+    ClockSample sample = samplesByNode.get(nodeId);
+    return sample != null && getMonotonicTimeMs() - sample.receiptMs() <= SAMPLE_LIFETIME_MS;
+  }
+
+  /** Affects only retry time. Without a majority of all nodes, it follows the earliest plausible clock. */
+  void setServingQuorum(boolean hasQuorum) {
+    advanceRetryTime(getRetryTimeMs());
+    hasServingQuorum = hasQuorum && isSynchronized;
   }
 
   void addSample(int nodeId, ClockSample sample) {
