@@ -22,7 +22,7 @@ import io.raftgraph.graph.store.EdgeDirection;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.function.BiConsumer;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 
 /**
  * Serves a shard's edge halves to a shard that is being rebuilt. A leader answers, or a replica
@@ -44,17 +44,20 @@ final class HalfSource {
 
   private HalfSource() {}
 
-  /**
-   * {@code isCopying} tells whether a replica's rebuild has durably reached {@link
-   * RebuildRecord.Stage#COPYING}.
-   */
-  static void install(Replicas replicas, Predicate<Replica> isCopying) {
+  /** {@code hasReached} tells whether a replica's rebuild has durably reached a stage. */
+  static void install(Replicas replicas, BiPredicate<Replica, RebuildRecord.Stage> hasReached) {
     BiConsumer<MessageType, Handler> register =
-        (type, handler) ->
-            replicas.registerCallHandler(
-                type,
-                (replica, caller, request) ->
-                    onCall(handler, isCopying.test(replica), replica, caller, request));
+        (type, handler) -> {
+          // The recorded link positions never change.
+          RebuildRecord.Stage stage =
+              type.equals(MessageType.READ_LINK)
+                  ? RebuildRecord.Stage.RENEWING
+                  : RebuildRecord.Stage.COPYING;
+          replicas.registerCallHandler(
+              type,
+              (replica, caller, request) ->
+                  onCall(handler, hasReached.test(replica, stage), replica, caller, request));
+        };
     register.accept(MessageType.READ_LINK, HalfSource::readLink);
     register.accept(MessageType.SCAN_HALVES, HalfSource::scanHalves);
     register.accept(MessageType.FIND_ORPHANS, HalfSource::findOrphans);
@@ -62,7 +65,7 @@ final class HalfSource {
   }
 
   private static void onCall(
-      Handler handler, boolean isCopying, Replica replica, Caller caller, WireReader body) {
+      Handler handler, boolean isRebuildReady, Replica replica, Caller caller, WireReader body) {
     RebuildRead request = body.readMessage(RebuildRead.parser());
     int callerShard = request.getCallerShard();
     long sentVersion = request.getSentVersion();
@@ -75,7 +78,7 @@ final class HalfSource {
                       caller.reply().writeMessage(reply);
                     },
                     caller);
-    if (isCopying) {
+    if (isRebuildReady) {
       answer.run();
       return;
     }

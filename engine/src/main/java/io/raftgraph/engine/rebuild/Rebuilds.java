@@ -20,7 +20,7 @@ public final class Rebuilds {
     this.clock = clock;
     HalfSource.install(
         replicas,
-        replica -> findRebuild(replica.getShard()).filter(ShardRebuild::isCopying).isPresent());
+        (replica, stage) -> findRebuild(replica.getShard()).filter(rebuild -> rebuild.hasReached(stage)).isPresent());
   }
 
   /**

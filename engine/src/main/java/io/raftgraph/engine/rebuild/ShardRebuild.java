@@ -22,6 +22,7 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,7 +32,7 @@ import org.slf4j.LoggerFactory;
  * <ol>
  *   <li>Apply the whole log, and record the link positions. From now on, the retries of earlier
  *       requests are refused.
- *   <li>Give the unconfirmed changes new versions, deliver the confirmed mirrors ({@link
+ *   <li>Choose the winners of the links with other lost shards. Give the unconfirmed changes that this shard wins new versions, deliver the confirmed mirrors ({@link
  *       OutboxDelivery}), and empty the outboxes. Once that is durable, other lost shards may copy
  *       from this one.
  *   <li>Delete the halves that their peer shards lack, and copy those that they have ({@link
@@ -50,6 +51,7 @@ final class ShardRebuild {
 
   private final SortedMap<Integer, LinkCopy> copiesByPeer = new TreeMap<>();
   private final long startNs;
+  private RebuildRecord.@Nullable Stage durableStage;
 
   /** See {@link Rebuilds#rebuildShard}. */
   ShardRebuild(RebuildLog log, Map<Integer, Integer> survivorsByShard) {
@@ -57,6 +59,13 @@ final class ShardRebuild {
     this.state = log.getReplica().getState();
     this.survivorsByShard = survivorsByShard;
 
+    listPeerShards()
+        .forEach(
+            peer ->
+                copiesByPeer.put(
+                    peer,
+                    new LinkCopy(
+                        log, peer, survivorsByShard.getOrDefault(peer, Topology.NO_NODE))));
     startNs = log.getReplica().getLoop().getNowNs();
   }
 
@@ -70,18 +79,29 @@ final class ShardRebuild {
       log.applyOpenEntry();
     }
     switch (getRecord().stage()) {
-      case RENEWING -> renewPage(RowPages.START);
+      case RENEWING -> log.syncEntries(this::startRenewal);
       case COPYING -> log.syncEntries(this::startCopies);
       case FINISHED -> log.finishRebuild(this::logCompletion);
     }
   }
 
-  boolean isCopying() {
-    return !copiesByPeer.isEmpty();
+  /** Returns whether this rebuild has durably reached {@code stage}, and runs it or a later one. */
+  boolean hasReached(RebuildRecord.Stage stage) {
+    return durableStage != null && durableStage.compareTo(stage) >= 0;
   }
 
   private RebuildRecord getRecord() {
     return requireNonNull(RebuildRecord.read(state));
+  }
+
+  /** An intact shard is not asked yet, because it would then refuse the outbox. */
+  private void startRenewal() {
+    durableStage = RebuildRecord.Stage.RENEWING;
+    chooseWinners(
+        copiesByPeer.values().stream()
+            .filter(copy -> survivorsByShard.containsKey(copy.getPeerShard()))
+            .toList(),
+        () -> renewPage(RowPages.START));
   }
 
   private void renewPage(byte[] position) {
@@ -108,11 +128,14 @@ final class ShardRebuild {
         nextPosition.length == 0 ? this::deliverOutboxes : () -> renewPage(nextPosition));
   }
 
-  /** An intact shard decides the versions of the edges that it shares. */
+  /** The winner of an edge decides its version. */
   private boolean isRenewable(RowCursor row) {
-    return row.isVertex()
-        || (row.direction() == EdgeDirection.OUT
-            && survivorsByShard.containsKey(state.getShardOf(row.neighbor())));
+    if (row.isVertex()) {
+      return true;
+    }
+    LinkCopy copy = copiesByPeer.get(state.getShardOf(row.neighbor()));
+    return row.direction() == EdgeDirection.OUT
+        && (copy == null || !copy.isCopied(EdgeDirection.OUT));
   }
 
   private void deliverOutboxes() {
@@ -139,19 +162,17 @@ final class ShardRebuild {
   }
 
   private void startCopies() {
-    listPeerShards()
-        .forEach(
-            peer ->
-                copiesByPeer.put(
-                    peer,
-                    new LinkCopy(
-                        log, peer, survivorsByShard.getOrDefault(peer, Topology.NO_NODE))));
+    durableStage = RebuildRecord.Stage.COPYING;
+    chooseWinners(copiesByPeer.values(), () -> deleteOrphans(RowPages.START));
+  }
+
+  private void chooseWinners(Collection<LinkCopy> copies, Runnable onChosen) {
     List<RebuildRecord.LinkVersions> links = getRecord().links();
     runForEach(
-        copiesByPeer.values(),
+        copies,
         Integer.MAX_VALUE,
         (copy, onDone) -> copy.chooseWinners(links.get(copy.getPeerShard()), onDone),
-        () -> deleteOrphans(RowPages.START));
+        onChosen);
   }
 
   private void deleteOrphans(byte[] position) {

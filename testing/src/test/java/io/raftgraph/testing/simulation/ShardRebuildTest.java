@@ -19,6 +19,7 @@ import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.protocol.v1.WriteRequest;
 import io.raftgraph.protocol.v1.WriteResponse;
 import io.raftgraph.testing.history.History;
+import io.raftgraph.raft.RaftNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -185,6 +186,33 @@ class ShardRebuildTest {
           .isEqualTo(1);
       assertThat(small.getReplica(3, 1).getState().getGraph().getEdgeCount(EdgeDirection.IN))
           .isEqualTo(1);
+    }
+  }
+
+  @Test
+  void lostShardStreamsNoEdgeAgainThatAnotherLostShardWins() {
+    try (BlockingCluster small = new BlockingCluster(1, Map.of())) {
+      VertexId source = BlockingCluster.findVertex("account", 0);
+      VertexId target = BlockingCluster.findVertex("account", 1);
+      small.runFor(Duration.ofSeconds(5));
+      int follower = small.findLeader(0).orElseThrow() % 3 + 1;
+      RaftNode raft = small.getReplica(follower, 0).getRaft();
+      long putIndex = raft.lastIndex() + 1;
+      // The follower saves the put, but never learns that it is committed.
+      small.cluster.scheduler.scheduleWhen(
+          () -> raft.lastIndex() >= putIndex, Scheduler.SECOND_NS, raft::stop);
+      small.write(List.of(Mutations.putEdge(source, "paid", target, "kept", Map.of())));
+      small.runFor(Duration.ofSeconds(3));
+      assertThat(raft.commitIndex()).isLessThan(putIndex);
+      small.cluster.getOtherMachines(small.cluster.getMachine(follower)).forEach(
+          machine -> small.crashNode(machine.nodeId, UNTIL_WIPED));
+      small.restartNode(follower);
+
+      small.forceLeader(follower);
+
+      assertThat(small.getChanges(0))
+          .filteredOn(change -> change.getOperation() == Change.Operation.PUT_OUT_EDGE)
+          .hasSize(1);
     }
   }
 
