@@ -71,8 +71,7 @@ Each of these was removed in turn, with up to 80 seeds of `--focus RECOVERY`:
 
 ## What remains
 
-- A majority that is connected for 3 s without hearing of a plan serves as a separate cluster.
+- A majority that is connected for 3 s without hearing of a plan serves as a separate cluster. [No rule can prevent that](abandoned-histories.md).
 - Of two independent plans without a majority, the live one stops if its node restarts while the abandoned one runs and has not been fenced.
-- Between two lost shards, the tail gets new versions before the winners are known, so the loser streams those edges twice.
 - A survivor whose disk is restored to a copy from the middle of its rebuild would finish it again in the same epoch.
 - Mirrors no longer carry terms. With one replica, a source on a restored disk reuses versions, so it [rewinds its targets](bugs/foreign-version-blocks-mirrors.md).

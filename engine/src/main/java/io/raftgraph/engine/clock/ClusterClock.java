@@ -169,8 +169,9 @@ public final class ClusterClock {
   }
 
   /**
-   * Returns retry time for clients, or 0 unless a majority of all nodes, or a {@link ServingQuorum}, took part in choosing it. A
-   * client stamps its writes to every node with this time.
+   * Returns retry time for clients, or 0 unless a majority of all nodes, or a {@link
+   * ServingQuorum}, took part in choosing it. A client stamps its writes to every node with this
+   * time.
    */
   public long getSynchronizedTimeMs() {
     return isPublishable || hasServingQuorum ? getRetryTimeMs() : 0;
@@ -258,7 +259,10 @@ public final class ClusterClock {
     return sample != null && getMonotonicTimeMs() - sample.receiptMs() <= SAMPLE_LIFETIME_MS;
   }
 
-  /** Affects only retry time. Without a majority of all nodes, it follows the earliest plausible clock. */
+  /**
+   * Affects only retry time. Without a majority of all nodes, it follows the earliest plausible
+   * clock.
+   */
   void setServingQuorum(boolean hasQuorum) {
     advanceRetryTime(getRetryTimeMs());
     hasServingQuorum = hasQuorum && isSynchronized;

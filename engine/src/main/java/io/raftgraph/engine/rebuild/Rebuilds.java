@@ -20,7 +20,10 @@ public final class Rebuilds {
     this.clock = clock;
     HalfSource.install(
         replicas,
-        (replica, stage) -> findRebuild(replica.getShard()).filter(rebuild -> rebuild.hasReached(stage)).isPresent());
+        (replica, stage) ->
+            findRebuild(replica.getShard())
+                .filter(rebuild -> rebuild.hasReached(stage))
+                .isPresent());
   }
 
   /**

@@ -32,9 +32,9 @@ import org.slf4j.LoggerFactory;
  * <ol>
  *   <li>Apply the whole log, and record the link positions. From now on, the retries of earlier
  *       requests are refused.
- *   <li>Choose the winners of the links with other lost shards. Give the unconfirmed changes that this shard wins new versions, deliver the confirmed mirrors ({@link
- *       OutboxDelivery}), and empty the outboxes. Once that is durable, other lost shards may copy
- *       from this one.
+ *   <li>Choose the winners of the links with other lost shards. Give the unconfirmed changes that
+ *       this shard wins new versions, deliver the confirmed mirrors ({@link OutboxDelivery}), and
+ *       empty the outboxes. Once that is durable, other lost shards may copy from this one.
  *   <li>Delete the halves that their peer shards lack, and copy those that they have ({@link
  *       LinkCopy}).
  * </ol>

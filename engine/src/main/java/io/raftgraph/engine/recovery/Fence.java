@@ -13,6 +13,7 @@ import io.raftgraph.protocol.v1.NodeInfo;
 import io.raftgraph.protocol.v1.Problem;
 import io.raftgraph.protocol.v1.RecoveryPlan;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -20,6 +21,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,7 +33,8 @@ import org.slf4j.LoggerFactory;
  * <p>A node that learns of a plan without it discards nothing. It stops serving until its process
  * ends, unless it belongs to a connected majority of the nodes, or the plan is independent of its
  * own, this is not the node that has just returned, and the other side has not decided to go on. A
- * decision to go on serving outlasts a restart. No decision uses a wall clock.
+ * decision to go on serving outlasts a restart. The members of a plan stop if the majority that
+ * they gave up has never stopped serving. No decision uses a wall clock.
  */
 final class Fence implements Topology.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(Fence.class);
@@ -53,6 +56,9 @@ final class Fence implements Topology.Listener {
    */
   private static final long SAME_START_NS = TimeUnit.SECONDS.toNanos(2);
 
+  private static final String CUT_OFF_REMEDY =
+      "If that command was a mistake, stop this node, delete its data directory, and start it again. Otherwise stop the other nodes, and restart this node with its data.";
+
   private final EngineLoop loop;
 
   private final PlanStore store;
@@ -69,6 +75,11 @@ final class Fence implements Topology.Listener {
 
   private long announcedPlanId;
   private long planStartNs;
+
+  /** Whether {@link #planStartNs} is the start of the plan, and not merely of this process. */
+  private boolean hasStartedPlan;
+
+  private boolean hasMetCutOffMajority;
 
   /** Blocks. */
   Fence(EngineLoop loop, PlanStore store, Runnable onFenceChanged) {
@@ -101,6 +112,8 @@ final class Fence implements Topology.Listener {
     if (announcedPlanId != loop.getTopology().getPlanId()) {
       announcedPlanId = loop.getTopology().getPlanId();
       planStartNs = loop.getNowNs();
+      hasStartedPlan = true;
+      hasMetCutOffMajority = false;
       // The notice that fenced this node may be older than the plan that it has now started.
       setFenced(false);
       // In this cycle, a batch may already have the previous plan's id.
@@ -134,6 +147,7 @@ final class Fence implements Topology.Listener {
                   .setPlan(RecoveryPlans.getPlan(map))
                   .setRunningNs(loop.getNowNs() - planStartNs)
                   .setMajority(isMajorityWith(listStablePeers(List.of())))
+                  .setMajorityAgeNs(computeMajorityAgeNs())
                   .addAllIgnoredPlanIds(ignoredPlans.stream().map(RecoveryPlan::getId).toList())
                   .addAllPlanIds(RecoveryPlans.listPlanIds(map))
                   .build());
@@ -145,6 +159,13 @@ final class Fence implements Topology.Listener {
     // Both sides may have decided to go on, each on a late notice or after a long partition.
     boolean isOwnPlanIgnored =
         notice.getIgnoredPlanIdsList().contains(loop.getTopology().getPlanId());
+    if (isOwnPlanIgnored && showsMajorityWasNeverLost(notice)) {
+      LOG.error(
+          "This node serves nothing, because the nodes that its admin force-leader gave up were only cut off. {}",
+          CUT_OFF_REMEDY);
+      hasMetCutOffMajority = true;
+      setFenced(true);
+    }
     if (!isRival(plan)
         || checkedPlanIds.contains(plan.getId())
         || (ignoredPlans.contains(plan) && !isOwnPlanIgnored)) {
@@ -158,6 +179,19 @@ final class Fence implements Topology.Listener {
     } else {
       ignorePlan(plan);
     }
+  }
+
+  /**
+   * Returns whether the sender has served with a majority ever since this process started its plan.
+   * Clients follow the plan as soon as they see it, so it would draw them away from that majority.
+   */
+  private boolean showsMajorityWasNeverLost(PlanNotice notice) {
+    return hasStartedPlan
+        && !loop.getNode().isFenced()
+        && notice.getPlan().getId()
+            == RecoveryPlans.getPlan(loop.getTopology().getClusterMap()).getPredecessorId()
+        && notice.getMajorityAgeNs() > loop.getNowNs() - planStartNs
+        && !isMajorityWith(listStablePeers(List.of()));
   }
 
   /** Returns whether this node serves, and neither has run {@code plan} nor is about to. */
@@ -204,8 +238,21 @@ final class Fence implements Topology.Listener {
     return loop.getTopology().getClusterMap().getNodesList().stream()
         .map(NodeInfo::getId)
         .filter(nodeId -> !excludedNodes.contains(nodeId))
-        .filter(nodeId -> health.isUpSince(nodeId, loop.getNowNs() - MIN_MAJORITY_AGE_NS))
+        .filter(nodeId -> health.getUpDurationNs(nodeId) >= MIN_MAJORITY_AGE_NS)
         .toList();
+  }
+
+  private long computeMajorityAgeNs() {
+    PeerHealth health = loop.getNode().getPeerHealth();
+    List<Integer> peers =
+        listStablePeers(List.of()).stream()
+            .sorted(Comparator.comparingLong(health::getUpDurationNs).reversed())
+            .toList();
+    return IntStream.range(0, peers.size())
+        .filter(index -> isMajorityWith(peers.subList(0, index + 1)))
+        .mapToLong(index -> health.getUpDurationNs(peers.get(index)))
+        .findFirst()
+        .orElse(0);
   }
 
   private boolean isMajorityWith(List<Integer> peers) {
@@ -246,7 +293,13 @@ final class Fence implements Topology.Listener {
             .filter(
                 peerId -> loop.getNode().getPeerHealth().getState(peerId) == PeerHealth.State.DOWN)
             .toList();
-    if (loop.getNode().isFenced()) {
+    if (hasMetCutOffMajority) {
+      problems.add(
+          createProblem(
+              "Node %d is fenced: the nodes that its `admin force-leader` gave up were only cut off, and still serve."
+                  .formatted(loop.getNodeId()),
+              CUT_OFF_REMEDY));
+    } else if (loop.getNode().isFenced()) {
       problems.add(
           createProblem(
               "Node %d is fenced: `admin force-leader` has continued the cluster without it."

@@ -114,12 +114,12 @@ public final class PeerHealth {
   }
 
   /**
-   * Returns whether a peer is not down, and since {@code timeNs} has not been down, nor this node
-   * paused, for 2 s.
+   * Returns the time since a peer was last down, or this node paused, for 2 s; or 0 while it is
+   * down.
    */
-  public boolean isUpSince(int nodeId, long timeNs) {
+  public long getUpDurationNs(int nodeId) {
     PeerRecord record = findRecord(nodeId);
-    return record != null && record.isUpSince(timeNs, platform.getMonotonicTimeNs());
+    return record == null ? 0 : record.getUpDurationNs(platform.getMonotonicTimeNs());
   }
 
   /** Returns whether a peer has answered a probe that was sent after {@code timeNs}. */

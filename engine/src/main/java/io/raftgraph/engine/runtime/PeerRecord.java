@@ -96,10 +96,10 @@ final class PeerRecord {
     }
   }
 
-  boolean isUpSince(long timeNs, long nowNs) {
-    return state != PeerHealth.State.DOWN
-        && nowNs - lastUpTimeNs < MIN_ABSENCE_NS
-        && upSinceNs <= timeNs;
+  long getUpDurationNs(long nowNs) {
+    return state != PeerHealth.State.DOWN && nowNs - lastUpTimeNs < MIN_ABSENCE_NS
+        ? nowNs - upSinceNs
+        : 0;
   }
 
   void onProbeSent(long nowNs) {

@@ -54,6 +54,11 @@ final class RecoverySimulation {
   private final List<Runnable> linkRepairs = new ArrayList<>();
   private boolean isHealed;
 
+  /**
+   * Whether the latest plan has left out a majority that was running, or about to, at its start.
+   */
+  private boolean hasCutOffMajority;
+
   private RecoverySimulation(SimulatedCluster cluster) {
     this.cluster = cluster;
     scheduler = cluster.scheduler;
@@ -61,6 +66,18 @@ final class RecoverySimulation {
     faults = new FaultInjector(cluster);
     consumers = new Consumers(cluster, clients.history);
     damagedMachine = scheduler.drawElement(cluster.getMachines());
+    cluster.observer.latestPlanListener = this::recordPlanStart;
+  }
+
+  private void recordPlanStart(ClusterMap map) {
+    long toleratedNs = scheduler.getNowNs() + 2 * Scheduler.SECOND_NS;
+    long cutOffCount =
+        cluster.getMachines().stream()
+            .filter(
+                machine -> !RecoveryPlans.getPlan(map).getMembersList().contains(machine.nodeId))
+            .filter(machine -> machine.process != null || machine.downUntilNs < toleratedNs)
+            .count();
+    hasCutOffMajority = 2 * cutOffCount > map.getNodesCount();
   }
 
   static void runSeed(long seed, Coverage coverage, boolean hasIndex) {
@@ -229,8 +246,13 @@ final class RecoverySimulation {
           members.stream()
               .filter(machine -> requireNonNull(machine.process).getEngine().getNode().isFenced())
               .toList();
-      if (!fencedMembers.isEmpty() && !cluster.observer.hasIndependentPlan()) {
-        throw new PromiseViolation("fence", "no independent plan has fenced", fencedMembers);
+      if (!fencedMembers.isEmpty()
+          && !cluster.observer.hasIndependentPlan()
+          && !hasCutOffMajority) {
+        throw new PromiseViolation(
+            "fence",
+            "neither an independent plan nor a cut-off majority has fenced",
+            fencedMembers);
       }
       fencedMembers.forEach(machine -> cluster.crashNode(machine, 0));
       if (members.isEmpty() || !fencedMembers.isEmpty()) {

@@ -2,7 +2,12 @@ package io.raftgraph.testing.simulation;
 
 import static io.raftgraph.testing.simulation.Scheduler.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.raftgraph.protocol.v1.RoutingRequest;
+import io.raftgraph.protocol.v1.RoutingResponse;
+import io.raftgraph.protocol.v1.StatusRequest;
+import io.raftgraph.protocol.v1.StatusResponse;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -57,6 +62,46 @@ class FenceEvidenceTest {
     }
   }
 
+  @Test
+  void planStopsWhenItMeetsAMajorityThatWasOnlyCutOff() {
+    try (BlockingCluster cluster = startCluster(3)) {
+      cluster.isolateNode(1);
+      cluster.forceLeader(1);
+      cluster.runFor(ABSENCE);
+      cluster.healNetwork();
+      cluster.runFor(Duration.ofSeconds(2));
+
+      assertThat(listFencedNodes(cluster)).containsExactly(1);
+      assertThatThrownBy(
+              () -> cluster.call(1, RoutingRequest.getDefaultInstance(), RoutingResponse.parser()))
+          .hasMessageStartingWith("UNAVAILABLE");
+      assertThat(
+              cluster
+                  .call(1, StatusRequest.getDefaultInstance(), StatusResponse.parser())
+                  .toString())
+          .contains("were only cut off");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lostMajorityThatHasReturnedDoesNotStopThePlan(boolean restartsSurvivor) {
+    try (BlockingCluster cluster = startCluster(3)) {
+      cluster.crashNode(2, ABSENCE);
+      cluster.crashNode(3, ABSENCE);
+      cluster.forceLeader(1);
+      cluster.isolateNode(1);
+      cluster.runFor(ABSENCE.multipliedBy(2));
+      if (restartsSurvivor) {
+        cluster.restartNode(1);
+      }
+      cluster.healNetwork();
+      cluster.runFor(Duration.ofSeconds(5));
+
+      assertThat(listFencedNodes(cluster)).doesNotContain(1);
+    }
+  }
+
   /** Idle nodes that share no shard do not probe each other by themselves. */
   @Test
   void mistakenPlanFencesNoNodeOfAnIdleMajority() {
@@ -69,7 +114,7 @@ class FenceEvidenceTest {
       cluster.healNetwork();
       cluster.runFor(Duration.ofSeconds(10));
 
-      assertThat(listFencedNodes(cluster)).isEmpty();
+      assertThat(listFencedNodes(cluster)).containsExactly(1);
       assertThat(cluster.cluster.getOtherMachines(cluster.cluster.getMachine(1)))
           .allMatch(machine -> machine.disk.exists("ignored-plans"));
     }

@@ -364,13 +364,12 @@ class FenceTest {
       "a majority that is only cut off acknowledges writes that the rebuilt shard lacks")
   void writesOfAMajorityThatIsCutOffReachTheRebuiltShard() {
     Machine isolated = cluster.getMachine(3);
-    Runnable healNetwork = cluster.network.isolateMachine(isolated);
+    var _ = cluster.network.isolateMachine(isolated);
     shard.forceLeader(isolated);
     shard.simulation.clients.stopLoad();
     VertexId vertex = BlockingCluster.findVertex("account", 0);
     shard.call(
         1, Mutations.createRequest(Mutations.putVertex(vertex, Map.of())), WriteResponse.parser());
-    healNetwork.run();
     shard.scheduler.runFor(10 * SECOND_NS);
 
     assertThat(

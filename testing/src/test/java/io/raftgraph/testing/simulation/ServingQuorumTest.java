@@ -59,7 +59,10 @@ class ServingQuorumTest {
 
   private void restartOnly(int... nodeIds) {
     cluster.runFor(Duration.ofSeconds(2));
-    cluster.cluster.getMachines().forEach(machine -> cluster.crashNode(machine.nodeId, UNTIL_STARTED));
+    cluster
+        .cluster
+        .getMachines()
+        .forEach(machine -> cluster.crashNode(machine.nodeId, UNTIL_STARTED));
     cluster.runFor(DOWNTIME);
     for (int nodeId : nodeIds) {
       cluster.cluster.getMachine(nodeId).downUntilNs = 0;

@@ -18,8 +18,8 @@ import io.raftgraph.protocol.v1.RecoveryPlan;
 import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.protocol.v1.WriteRequest;
 import io.raftgraph.protocol.v1.WriteResponse;
-import io.raftgraph.testing.history.History;
 import io.raftgraph.raft.RaftNode;
+import io.raftgraph.testing.history.History;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -204,8 +204,10 @@ class ShardRebuildTest {
       small.write(List.of(Mutations.putEdge(source, "paid", target, "kept", Map.of())));
       small.runFor(Duration.ofSeconds(3));
       assertThat(raft.commitIndex()).isLessThan(putIndex);
-      small.cluster.getOtherMachines(small.cluster.getMachine(follower)).forEach(
-          machine -> small.crashNode(machine.nodeId, UNTIL_WIPED));
+      small
+          .cluster
+          .getOtherMachines(small.cluster.getMachine(follower))
+          .forEach(machine -> small.crashNode(machine.nodeId, UNTIL_WIPED));
       small.restartNode(follower);
 
       small.forceLeader(follower);
