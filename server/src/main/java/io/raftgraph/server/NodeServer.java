@@ -5,6 +5,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.raftgraph.engine.Engine;
 import io.raftgraph.engine.runtime.Endpoints;
 import io.raftgraph.engine.runtime.Settings;
+import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.graph.state.WriteWarmUp;
 import io.raftgraph.protocol.v1.NodeInfo;
 import io.raftgraph.server.api.ApiContext;
@@ -163,6 +164,7 @@ public final class NodeServer {
     boltServer.start(registry);
     Engine engine = starter.awaitEngine(sockets, api.loops().get(0).getIoLoop());
     engine.getNode().setBoltAddress(config.getBoltAddress());
+    watchMembership(engine.getNode().getControlLoop().getTopology());
     CredentialStore.install(
         engine, api.authenticator(), starter.isFounder(), AccessTokens::generateToken);
     // Peers refuse a replacement on a new host until replace-node has described it.
@@ -205,6 +207,25 @@ public final class NodeServer {
         node.getGrpcAddress(),
         node.getHttpAddress(),
         api.loops().size());
+  }
+
+  private void watchMembership(Topology topology) {
+    NodeInfo self = config.createNodeInfo();
+    Topology.Listener listener =
+        new Topology.Listener() {
+          @Override
+          public void onMapChanged() {
+            api.authenticator()
+                .setInClusterMap(
+                    topology.getClusterMap().getNodesList().stream()
+                        .anyMatch(
+                            node ->
+                                node.getId() == self.getId()
+                                    && node.getPeerAddress().equals(self.getPeerAddress())));
+          }
+        };
+    topology.addListener(listener);
+    listener.onMapChanged();
   }
 
   /** Hands over all leaderships and finishes the admitted requests. The process can then exit. */

@@ -5,6 +5,7 @@ import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.AccessRole;
 import io.raftgraph.protocol.v1.Credential;
 import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.v1.ErrorDetail;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,6 +30,7 @@ public final class Authenticator {
   private final boolean allowsUnconfirmedRecovery;
   private volatile boolean isLoaded;
   private volatile BooleanSupplier isBootstrapAllowed = () -> false;
+  private volatile boolean isInClusterMap;
 
   /** Creates an authenticator that accepts every caller if {@code rootTokenHash} is empty. */
   public Authenticator(
@@ -53,6 +55,11 @@ public final class Authenticator {
    */
   public void allowBootstrapWhile(BooleanSupplier condition) {
     isBootstrapAllowed = condition;
+  }
+
+  /** Reports whether this node's map has its id with the peer address that it advertises. */
+  public void setInClusterMap(boolean isInClusterMap) {
+    this.isInClusterMap = isInClusterMap;
   }
 
   /** Returns false while valid tokens are refused with {@code UNAVAILABLE}. */
@@ -107,16 +114,23 @@ public final class Authenticator {
 
   /**
    * Like {@link #authenticate} for a node call, but a node without credentials also accepts the
-   * admin tokens that a seed has reported.
+   * admin tokens that a seed has reported. Only a node that is not {@linkplain #setInClusterMap in
+   * its map} may rely on unconfirmed credentials, because its peers refuse it.
    */
   public Principal authenticateWithSeed(@Nullable String authorization) {
-    return !isLoaded
-            && findTokenHash(authorization)
-                .map(AccessTokens::hashToken)
-                .filter(seedAdminDigests::contains)
-                .isPresent()
-        ? new Principal("", List.of(AccessRole.ROLE_ADMIN), () -> false, false)
-        : authenticate(authorization, true);
+    if (!isLoaded
+        && findTokenHash(authorization)
+            .map(AccessTokens::hashToken)
+            .filter(seedAdminDigests::contains)
+            .isPresent()) {
+      return new Principal("", List.of(AccessRole.ROLE_ADMIN), () -> false, false);
+    }
+    Principal principal = authenticate(authorization, true);
+    ErrorDetail refusal = isInClusterMap ? principal.findRefusal(AccessRole.ROLE_ANY) : null;
+    if (refusal != null) {
+      throw new RaftGraphException(refusal);
+    }
+    return principal;
   }
 
   /**

@@ -23,6 +23,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import io.raftgraph.server.config.ServerSettings;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
@@ -285,13 +286,24 @@ class RevocationIT {
   }
 
   @Test
-  @ExpectedFailure("A node that missed an admin token's revocation still answers its DescribeNode")
   void nodeThatMissedARevocationRefusesDescribeNode() {
+    assertDescribeNodeIsRefusedAfterRevocation(Map.of());
+  }
+
+  @Test
+  @ExpectedFailure("A node with a new peer address answers DescribeNode for a revoked admin token")
+  void movedNodeThatMissedARevocationRefusesDescribeNode() {
+    assertDescribeNodeIsRefusedAfterRevocation(
+        Map.of(ServerSettings.PEER.advertisedAddress().key(), "127.0.0.1:1"));
+  }
+
+  private void assertDescribeNodeIsRefusedAfterRevocation(Map<String, String> newSettings) {
     try (TestCluster cluster = startCluster(3)) {
       awaitAnswer(cluster, 3, "get", ROOT_TOKEN, "INVALID_ARGUMENT");
       cluster.killNodes(3);
       revokeRootToken(cluster);
       cluster.getNetwork().isolate(3);
+      cluster.getLauncher().updateSettings(3, newSettings);
       cluster.getLauncher().launchNodes(List.of(3));
       awaitAnswer(cluster, 3, "get", ROOT_TOKEN, "security.credential_timeout");
 
