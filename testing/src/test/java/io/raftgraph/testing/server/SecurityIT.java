@@ -262,7 +262,7 @@ class SecurityIT {
   @ParameterizedTest
   @CsvSource({
     "read, get traverse find_paths subgraph scan_vertices multi_read search_edges",
-    "write, write get_restore_state set_restore_state record_import_batch",
+    "write, write get_restore_state set_restore_state record_import_batch get_import_secret",
     "stream, subscribe subscribe_many join_group leave_group acknowledge renew_snapshot release_snapshot list_groups describe_group"
   })
   void roleGrantsOnlyItsEndpoints(String role, String expectedEndpoints) throws IOException {
