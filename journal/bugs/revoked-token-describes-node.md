@@ -1,7 +1,9 @@
-# A node that missed an admin token's revocation answers its `DescribeNode` (open)
+# A node that missed an admin token's revocation answered its `DescribeNode` (open for moved nodes)
 
 - Found by: developer (model), as the cost of [another fix](replace-node-refused-with-tls.md).
-- Shows as: The token reads the id, rack, addresses and cluster of a node that is cut off.
-- Cause: `DescribeNode` is exempt from the credential lease. Peers refuse a node on a new host until `replace-node` has read that answer, so the node cannot renew its lease first.
-- Not attempted: Such a node could keep polling its seeds for the admin tokens, and let their answer expire. But a moved node that reaches no seed with confirmed credentials cannot be told from one that is cut off, and `replace-node` would then fail for it.
-- Test: `RevocationIT.nodeThatMissedARevocationRefusesDescribeNode` is an expected failure.
+- Showed as: The token read the id, rack, addresses and cluster of a node that was cut off.
+- Cause: `DescribeNode` was exempt from the credential lease on every node, although only a node that its peers refuse needs that.
+- Fix: The earlier argument, that a moved node cannot be told from one that is cut off, was wrong. A moved node advertises a peer address that its own map lacks. Every other node now needs the lease.
+- Open: A moved node, and an empty one, still rely on what they last knew, until `replace-node` or `add-node` has run. Their peers refuse them, so only a seed could confirm a token, by a reply that expires.
+- Test: `RevocationIT.nodeThatMissedARevocationRefusesDescribeNode`. `movedNodeThatMissedARevocationRefusesDescribeNode` is an expected failure.
+- Cost: With TLS, a replaced host that returns with its old data looks cut off. It must be wiped before `replace-node` can give the id back to it.
