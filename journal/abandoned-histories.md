@@ -53,7 +53,7 @@ A mirror in the unconfirmed tail cannot be sent, because its target may hold ano
 | A confirmed disk that was restored | Holds: the operator's statement is the only input that differs from a reboot |
 
 A [rewind](bugs/foreign-version-blocks-mirrors.md) after such an undetected restore can still repeat in-half changes. Skipping mirrors by version cannot help, because both histories use the same versions.
-It needs a term per link, which was not built.
+It needs a term per link, which was not built. `MirrorRewindTest` shows the missing in halves as an expected failure.
 
 ## Leads
 

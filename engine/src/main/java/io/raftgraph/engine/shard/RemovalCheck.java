@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 /**
  * Decides when a replica that the cluster map no longer assigns may be deleted, if its shard has
  * been rebuilt. Its move may have finished in the old history, while the new one needs its data or
- * its vote.
+ * its vote. The same holds for a replica that knows no leader: the shard may have lost all others.
  */
 final class RemovalCheck {
   private final EngineLoop loop;
@@ -35,8 +35,9 @@ final class RemovalCheck {
   }
 
   /** A rebuild of the metadata group can return to a map from before a finished move. */
-  boolean isRequired(long replicaTerm) {
-    return HistoryEpochs.getEpoch(replicaTerm) > 0
+  boolean isRequired(long replicaTerm, boolean mayBeLastCopy) {
+    return mayBeLastCopy
+        || HistoryEpochs.getEpoch(replicaTerm) > 0
         || HistoryEpochs.getEpoch(loop.getTopology().getClusterMap().getVersion()) > 0;
   }
 

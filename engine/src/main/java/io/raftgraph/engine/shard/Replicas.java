@@ -7,6 +7,7 @@ import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.raft.Configuration;
 import io.raftgraph.raft.Envelope;
 import io.raftgraph.raft.HardState;
 import io.raftgraph.storage.LoopStorage;
@@ -14,6 +15,7 @@ import io.raftgraph.storage.PeerGenerations;
 import io.raftgraph.storage.ShardLog;
 import io.raftgraph.storage.file.CorruptFileException;
 import io.raftgraph.storage.file.StorageFullException;
+import io.raftgraph.storage.wal.ShardIntegrity;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -250,8 +252,10 @@ public final class Replicas implements Topology.Listener {
         continue;
       }
       HardState hardState = ReplicaRaftHost.readHardState(storage.getShard(shard));
+      // An interrupted deletion leaves a suspect log.
+      boolean mayBeLastCopy = storage.getShard(shard).getIntegrity() != ShardIntegrity.SUSPECT;
       if (hardState.stage() != HardState.Stage.DISCARDED
-          && removalCheck.isRequired(hardState.term())) {
+          && removalCheck.isRequired(hardState.term(), mayBeLastCopy)) {
         load(shard);
       } else {
         deleteFiles(shard, hardState.term());
@@ -339,7 +343,8 @@ public final class Replicas implements Topology.Listener {
   private void reconcile(int shard) {
     Replica replica = get(shard);
     if (replica != null && !isAssigned(shard)) {
-      if (removalCheck.isRequired(replica.getTerm())) {
+      boolean mayBeLastCopy = replica.getRaft().leaderId() == Configuration.NO_NODE;
+      if (removalCheck.isRequired(replica.getTerm(), mayBeLastCopy)) {
         removalCheck.queryPeers(shard);
         hasPostponedDeletion = true;
       } else {

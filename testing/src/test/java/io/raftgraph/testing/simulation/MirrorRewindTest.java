@@ -48,6 +48,32 @@ class MirrorRewindTest {
   }
 
   @Test
+  @ExpectedFailure(
+      "a restored sole replica that restarts before it reaches its target does not rewind it")
+  void edgeOfARestoredSoleReplicaGetsItsInHalfAfterAnotherRestart() {
+    try (BlockingCluster cluster = new BlockingCluster(1, 1, Map.of())) {
+      int nodeId = cluster.findLeader(0).orElseThrow();
+      int targetShard = loseEdgesByRestore(cluster);
+      cluster.isolateNode(nodeId);
+      cluster.confirmDisk(nodeId);
+      cluster.send(
+          nodeId,
+          WriteRequest.newBuilder()
+              .addAllMutations(createPuts(targetShard, "new", 5))
+              .setRequestId("after the restore")
+              .setRequestIdIsUnique(true)
+              .build());
+      cluster.runFor(Duration.ofSeconds(5));
+      cluster.crashNode(nodeId, Duration.ZERO);
+      cluster.runFor(Duration.ofSeconds(2));
+      cluster.healNetwork();
+      cluster.runFor(Duration.ofSeconds(10));
+
+      assertThat(listInHalfKeys(cluster, targetShard)).contains("new0", "new4");
+    }
+  }
+
+  @Test
   void halvesAgreeAfterASoleReplicaIsRestored() {
     try (BlockingCluster cluster = new BlockingCluster(1, 1, Map.of())) {
       int nodeId = cluster.findLeader(0).orElseThrow();

@@ -5,10 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.raftgraph.client.Mutations;
+import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.protocol.v1.ApplySchemaRequest;
 import io.raftgraph.protocol.v1.ApplySchemaResponse;
+import io.raftgraph.protocol.v1.ClusterMap;
+import io.raftgraph.protocol.v1.ForceLeaderRequest;
+import io.raftgraph.protocol.v1.ForceLeaderResponse;
 import io.raftgraph.protocol.v1.GetRequest;
 import io.raftgraph.protocol.v1.GetResponse;
+import io.raftgraph.protocol.v1.MembershipChange;
 import io.raftgraph.protocol.v1.Mutation;
 import io.raftgraph.protocol.v1.Schema;
 import io.raftgraph.protocol.v1.VertexId;
@@ -22,6 +27,8 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The losses of a rebuild of shard 0 from a survivor that has missed writes. */
 class RebuildLossTest {
@@ -85,6 +92,42 @@ class RebuildLossTest {
     rebuildOnSurvivor();
 
     assertThat(readVertex().getFound()).as("the vertex with a string in risk is found").isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void formerMemberKeepsTheLastCopyOfALostShard(boolean restartsWithNewMap) {
+    write(Mutations.putVertex(VERTEX, Map.of()));
+    int formerMember = nodes.getFirst();
+    cluster.runFor(Duration.ofSeconds(1));
+    cluster.crashNode(formerMember, UNTIL_WIPED);
+    cluster.runFor(Duration.ofSeconds(3));
+    cluster.call(
+        otherNode,
+        MembershipChange.newBuilder().setDrainNode(formerMember).build(),
+        ClusterMap.parser());
+    Topology topology = cluster.cluster.getMachine(otherNode).process.getTopology();
+    cluster.runUntil(() -> !topology.getReplicaNodes(0).contains(formerMember));
+    cluster.runFor(Duration.ofSeconds(10));
+    topology.getReplicaNodes(0).forEach(nodeId -> cluster.crashNode(nodeId, UNTIL_WIPED));
+    cluster.cluster.getMachine(formerMember).downUntilNs = 0;
+    cluster.runFor(Duration.ofSeconds(3));
+    if (restartsWithNewMap) {
+      assertThatThrownBy(
+              () ->
+                  cluster.call(
+                      formerMember,
+                      ForceLeaderRequest.getDefaultInstance(),
+                      ForceLeaderResponse.parser()))
+          .hasMessageContaining("accept_data_loss");
+      cluster.crashNode(formerMember, Duration.ZERO);
+      cluster.runFor(Duration.ofSeconds(3));
+    }
+
+    cluster.forceLeader(formerMember);
+
+    GetRequest read = GetRequest.newBuilder().setVertex(VERTEX).build();
+    assertThat(cluster.call(formerMember, read, GetResponse.parser()).getFound()).isTrue();
   }
 
   private void stopSurvivor() {
