@@ -28,6 +28,14 @@ class RecordSequencerTest {
   }
 
   @Test
+  void firstTokenThatIsNotStoredIsPublishedAtOnce() {
+    sequencer.addPosition(0, "advanced", 0);
+    sequencer.addPosition(2, "first", 0);
+
+    assertThat(removeTokens()).containsExactly("advanced", "first");
+  }
+
+  @Test
   void recordsThatATransformationMayDropPostponeNoHeartbeat() {
     sequencer.addPosition(0, "stored", 0);
     sequencer.addValue(0, "a", new HashMap<>());
