@@ -208,6 +208,11 @@ final class ServerPlatform implements Platform {
   }
 
   @Override
+  public RandomGenerator createSecureRandom() {
+    return new SecureRandom();
+  }
+
+  @Override
   public RandomGenerator createRandom() {
     return new SplittableRandom(seedSource.nextLong());
   }

@@ -13,7 +13,6 @@ import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.GetImportSecretRequest;
 import io.raftgraph.protocol.v1.GetImportSecretResponse;
-import java.security.SecureRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -42,14 +41,12 @@ record ClusterSecret(EngineLoop loop, MetadataStore store) {
             GetImportSecretRequest.class,
             (_, context) ->
                 loadSecret(
-                    ClusterSecret::createCandidate,
-                    secret -> sendImportSecret(secret, context),
-                    context));
+                    this::createCandidate, secret -> sendImportSecret(secret, context), context));
   }
 
-  private static byte[] createCandidate() {
+  private byte[] createCandidate() {
     byte[] candidate = new byte[SECRET_BYTES];
-    new SecureRandom().nextBytes(candidate);
+    loop.getNode().getPlatform().createSecureRandom().nextBytes(candidate);
     return candidate;
   }
 

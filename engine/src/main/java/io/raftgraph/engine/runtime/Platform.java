@@ -46,6 +46,9 @@ public interface Platform {
   /** Returns a new generator for use by one thread. */
   RandomGenerator createRandom();
 
+  /** Returns a generator whose output cannot be predicted, for secrets. */
+  RandomGenerator createSecureRandom();
+
   /** Returns the node's data directory. */
   FileSystem getFileSystem();
 

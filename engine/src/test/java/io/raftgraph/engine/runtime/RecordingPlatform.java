@@ -59,6 +59,11 @@ public final class RecordingPlatform implements Platform {
   }
 
   @Override
+  public RandomGenerator createSecureRandom() {
+    return createRandom();
+  }
+
+  @Override
   public RandomGenerator createRandom() {
     return new SplittableRandom(1);
   }

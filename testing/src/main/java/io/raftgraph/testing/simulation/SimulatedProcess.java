@@ -269,6 +269,11 @@ final class SimulatedProcess implements Platform {
   }
 
   @Override
+  public RandomGenerator createSecureRandom() {
+    return createRandom();
+  }
+
+  @Override
   public RandomGenerator createRandom() {
     return scheduler.getRandom().split();
   }

@@ -137,7 +137,9 @@ class SafeToStopTest {
     shard.simulation.clients.stopLoad();
     int secondCount = 0;
     do {
-      assertThat(++secondCount).as("seconds until all replicas are complete").isLessThanOrEqualTo(2);
+      assertThat(++secondCount)
+          .as("seconds until all replicas are complete")
+          .isLessThanOrEqualTo(2);
       shard.scheduler.runFor(SECOND_NS);
     } while (!isSafeToStop(shard, 1) || !isSafeToStop(shard, 3));
   }
