@@ -13,4 +13,17 @@ That is safe only if no node forgets. The first rule marked a node that had noti
 The cost is availability after reboots. If the metadata group waits for `admin confirm-disk` and the nodes that were not rebooted are no majority, no token is honored until the
 operator restarts one node with `security.allow_unconfirmed_recovery`, which now covers that command. A `force-leader` of the metadata group revokes the other tokens in the same case.
 
-Majorities of maps that differ in two nodes [still need not intersect](bugs/outdated-map-confirms-revoked-token.md).
+## Majorities of different maps
+
+Majorities of maps that differ in two nodes [need not intersect](bugs/outdated-map-confirms-revoked-token.md). A majority that is dead cannot be told from one that is cut off,
+so either the revocation or the second membership change must wait for it, unless the operator declares it lost.
+
+| Option | Outcome |
+|---|---|
+| A stored list of credential voters that follows the map in single steps | Reasoned. Membership never waits, but a dead majority of the list, or its removed nodes, block every later revocation. New stored state |
+| The revoking node remembers earlier maps | Reasoned. A restart or a new node forgets them |
+| A node is added or removed only once a majority answers the poll | Tried. A node whose full disk has refused the new map counts, and returns to the old one after a restart |
+| The same, with the version of the last membership change in the digest | **Chosen.** The rules for durability and witnesses then cover the map too. No new state or message. The version is used, and not the node ids, because a set can recur |
+
+After `force-leader` on a minority, the lost nodes must be removable without their majority. The check is off while the plan's members are no majority of the map, which can last.
+Ending that takes a record of which lost nodes have returned.

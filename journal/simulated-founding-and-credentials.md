@@ -20,7 +20,7 @@ discovery reply, and its cluster map never changes. So it would miss a bug in th
 ## Results
 
 The founding run found nothing in 30,000 seeds. The credential run found two ways in which a revoked token outlives the timeout:
-[an emptied node](bugs/emptied-node-confirms-revoked-token.md), which is fixed, and [an outdated map](bugs/outdated-map-confirms-revoked-token.md), which is not.
+[an emptied node](bugs/emptied-node-confirms-revoked-token.md) and [an outdated map](bugs/outdated-map-confirms-revoked-token.md).
 Random faults found the first in 3 of 1,000 seeds, so a directed fault now moves an emptied node into a partition. About one run in eight
 has a return to an older cache that the node cannot detect, and checks no revocation from then on.
 

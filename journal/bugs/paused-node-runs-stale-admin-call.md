@@ -16,3 +16,7 @@ For the header: `ApiIT.adminCallRunsOnlyBeforeItsDeadline`, `test_liveness.py`, 
 
 **Cost.** Admin calls to a node need a retry for 3 s after a pause. The Java client and the command line retry by themselves
 (`ClientRoutingTest.unaryCallThatAStalledNodeRefusesIsRepeated`); without that, commands failed on an overloaded machine.
+
+**Options for calls without the header.** Requiring it would close the case, but breaks every `curl` and `grpcurl` call of the manual. The argument above covers only a node that
+stays silent: over HTTP/2, it could send a `PING` and start the call only if the answer comes within a second, because a client's earlier `RST_STREAM` precedes that answer.
+HTTP/1.1 has no such exchange, and a proxy would answer in place of the client. Neither option was built.

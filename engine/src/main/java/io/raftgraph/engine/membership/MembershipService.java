@@ -1,6 +1,7 @@
 package io.raftgraph.engine.membership;
 
 import io.raftgraph.engine.metadata.ControlPlane;
+import io.raftgraph.engine.metadata.MetadataStore;
 import io.raftgraph.engine.retention.ClusterCapacity;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.RequestContext;
@@ -29,6 +30,10 @@ public final class MembershipService {
   public static final List<Setting<?>> SETTINGS = List.of(DEAD_NODE_TIMEOUT);
 
   private static final long CHANGE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
+  private static final long CONFIRMATION_CHECK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** The part of {@link #CHANGE_TIMEOUT_NS} that the wait for a majority leaves to the change. */
+  private static final long MIN_REMAINING_TIME_NS = TimeUnit.SECONDS.toNanos(2);
 
   private MembershipService() {}
 
@@ -42,23 +47,31 @@ public final class MembershipService {
         .register(
             MembershipChange.class,
             (change, context) ->
-                submitChange(loop, change, context, loop.getNowNs() + CHANGE_TIMEOUT_NS));
+                submitChange(loop, controlPlane.getStore(loop), change, context, loop.getNowNs() + CHANGE_TIMEOUT_NS));
     SafeToStopCheck.install(loop, replicas, controlPlane.getStatusService(loop), capacity);
   }
 
   private static void submitChange(
-      EngineLoop loop, MembershipChange change, RequestContext context, long deadlineNs) {
+      EngineLoop loop, MetadataStore metadata, MembershipChange change, RequestContext context, long deadlineNs) {
     SystemValueCalls.list(
         loop,
         loop.getTopology().getMetadataShard(),
         SystemKeys.LAST_MEMBERSHIP_CHANGE,
         deadlineNs,
         values -> {
+          long version = values.isEmpty() ? 0 : values.firstEntry().getValue().version();
           if (context.isCancelled() || loop.hasRecentStall() || loop.getNowNs() >= deadlineNs) {
             context.fail(ErrorCode.UNAVAILABLE, "the request may have been abandoned; repeat it");
+          } else if (!(change.hasAddNode() || change.hasRemoveNode()) || metadata.allowsNodeSetChange(version)) {
+            sendChange(loop, metadata, version, change, context, deadlineNs);
+          } else if (deadlineNs - loop.getNowNs() > MIN_REMAINING_TIME_NS) {
+            loop.schedule(
+                CONFIRMATION_CHECK_INTERVAL_NS,
+                () -> submitChange(loop, metadata, change, context, deadlineNs));
           } else {
-            long version = values.isEmpty() ? 0 : values.firstEntry().getValue().version();
-            sendChange(loop, version, change, context, deadlineNs);
+            context.fail(
+                ErrorCode.UNAVAILABLE,
+                "a majority of the nodes has not confirmed the last membership change, and could miss the revocation of a token after another one; start or reconnect the missing nodes, or replace them under their ids");
           }
         },
         context::fail);
@@ -66,6 +79,7 @@ public final class MembershipService {
 
   private static void sendChange(
       EngineLoop loop,
+      MetadataStore metadata,
       long expectedVersion,
       MembershipChange change,
       RequestContext context,
@@ -87,7 +101,7 @@ public final class MembershipService {
             },
             error -> {
               if (error.getCode() == ErrorCode.CONDITION_FAILED) {
-                submitChange(loop, change, context, deadlineNs);
+                submitChange(loop, metadata, change, context, deadlineNs);
               } else {
                 context.fail(error);
               }

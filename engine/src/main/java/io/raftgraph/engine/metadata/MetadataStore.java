@@ -3,6 +3,7 @@ package io.raftgraph.engine.metadata;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.shard.SystemValueCalls;
 import io.raftgraph.graph.state.SystemValue;
+import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,6 +13,7 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +29,7 @@ public final class MetadataStore {
   private boolean isDurable = true;
   private Map<String, byte[]> configuredValues = Map.of();
   private IntPredicate credentialWitnesses = _ -> true;
+  private LongPredicate nodeSetChangeCondition = _ -> true;
 
   MetadataStore(EngineLoop loop, MetadataImage image) {
     this.loop = loop;
@@ -43,6 +46,11 @@ public final class MetadataStore {
         .takeWhile(entry -> entry.getKey().startsWith(prefix))
         .forEach(entry -> matches.put(entry.getKey(), entry.getValue()));
     return matches;
+  }
+
+  /** Returns the map that is stored together with the cached values. */
+  public ClusterMap getClusterMap() {
+    return image.clusterMap();
   }
 
   /** Returns false until a new or wiped node has received the values for the first time. */
@@ -78,6 +86,18 @@ public final class MetadataStore {
   /** Selects the nodes that provably still have each revocation that they have confirmed. */
   public IntPredicate getCredentialWitnesses() {
     return credentialWitnesses;
+  }
+
+  public void setNodeSetChangeCondition(LongPredicate nodeSetChangeCondition) {
+    this.nodeSetChangeCondition = nodeSetChangeCondition;
+  }
+
+  /**
+   * Returns whether a node may be added or removed after the membership change with {@code
+   * membershipVersion}, without making the confirmation of credentials unsafe.
+   */
+  public boolean allowsNodeSetChange(long membershipVersion) {
+    return nodeSetChangeCondition.test(membershipVersion);
   }
 
   /** Runs {@code listener} on this loop after each change of the cache or of {@link #isDurable}. */

@@ -10,6 +10,8 @@ import io.raftgraph.engine.shard.SystemValueCalls;
 import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.engine.wire.SystemKeys;
 import io.raftgraph.graph.state.SystemValue;
+import io.raftgraph.engine.runtime.RecoveryPlans;
+import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.protocol.v1.Credential;
 import io.raftgraph.protocol.v1.NodeInfo;
 import java.util.List;
@@ -27,8 +29,13 @@ import java.util.concurrent.atomic.AtomicInteger;
  * majority, not even its own: it may have refilled its cache from a node that missed a revocation.
  * Nor does a node that has failed to store its credentials, because a restart would lose them. Runs
  * on the control loop.
+ *
+ * <p>Majorities of two maps intersect only if the maps differ in at most one node. So the digest
+ * also covers the last membership change, and a node is added or removed only once a majority has
+ * confirmed that change. No majority of an older map can then have one digest.
  */
 final class CredentialConfirmation {
+  private static final int MEMBERSHIP_DIGEST_FEATURE_LEVEL = 2;
   private static final long CHECK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long POLL_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
   private static final long CALL_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
@@ -51,6 +58,7 @@ final class CredentialConfirmation {
   private long lastPollNs;
   private boolean isReadingMetadata;
   private volatile List<Credential> majorityCredentials = List.of();
+  private volatile long majorityMembershipVersion = -1;
 
   CredentialConfirmation(
       EngineLoop loop,
@@ -88,6 +96,22 @@ final class CredentialConfirmation {
   /** Returns whether a majority of the nodes has cached {@code credential}. Thread-safe. */
   boolean hasReachedMajority(Credential credential) {
     return !authenticator.isEnabled() || majorityCredentials.contains(credential);
+  }
+
+  /** See {@link MetadataStore#allowsNodeSetChange}. Runs on the loop that owns {@code cache}. */
+  boolean allowsNodeSetChange(MetadataStore cache, long membershipVersion) {
+    return !authenticator.isEnabled()
+        || majorityMembershipVersion == membershipVersion
+        || cache.getClusterMap().getFeatureLevel() < MEMBERSHIP_DIGEST_FEATURE_LEVEL
+        || hasLostMajority(cache.getClusterMap());
+  }
+
+  /** Returns whether force-leader has kept no majority, so that the others may never answer. */
+  private static boolean hasLostMajority(ClusterMap map) {
+    List<Integer> members = RecoveryPlans.getPlan(map).getMembersList();
+    long keptCount =
+        map.getNodesList().stream().filter(node -> members.contains(node.getId())).count();
+    return !members.isEmpty() && keptCount <= map.getNodesCount() / 2;
   }
 
   /** Returns whether {@code nodeId} has all revocations that it has confirmed. Thread-safe. */
@@ -144,7 +168,8 @@ final class CredentialConfirmation {
   private void pollNodes(long startNs) {
     long polledDigest = digest;
     List<Credential> credentials = authenticator.getCredentials();
-    List<NodeInfo> nodes = loop.getTopology().getClusterMap().getNodesList();
+    long membershipVersion = getMembershipVersion(metadata);
+    List<NodeInfo> nodes = metadata.getClusterMap().getNodesList();
     AtomicInteger matchCount = new AtomicInteger();
     for (NodeInfo node : nodes) {
       loop.getCalls()
@@ -164,6 +189,7 @@ final class CredentialConfirmation {
                       renewLease(startNs);
                       majorityDigest = polledDigest;
                       majorityCredentials = credentials;
+                      majorityMembershipVersion = membershipVersion;
                     }
                   },
                   _ -> {}));
@@ -179,7 +205,7 @@ final class CredentialConfirmation {
         loop.getNowNs() + CALL_TIMEOUT_NS,
         values -> {
           isReadingMetadata = false;
-          if (computeDigest(values) == digest) {
+          if (computeDigest(values) == computeDigest(metadata.list(SystemKeys.CREDENTIAL_PREFIX))) {
             renewLease(startNs);
           }
         },
@@ -193,7 +219,18 @@ final class CredentialConfirmation {
 
   /** Returns 0 if {@code cache} is not loaded. */
   static long computeCacheDigest(MetadataStore cache) {
-    return cache.isLoaded() ? computeDigest(cache.list(SystemKeys.CREDENTIAL_PREFIX)) : 0;
+    if (!cache.isLoaded()) {
+      return 0;
+    }
+    long credentialDigest = computeDigest(cache.list(SystemKeys.CREDENTIAL_PREFIX));
+    return cache.getClusterMap().getFeatureLevel() < MEMBERSHIP_DIGEST_FEATURE_LEVEL
+        ? credentialDigest
+        : Hashing.xxh3_64().hashLongLongToLong(credentialDigest, getMembershipVersion(cache)) | 1;
+  }
+
+  private static long getMembershipVersion(MetadataStore cache) {
+    SystemValue lastChange = cache.get(SystemKeys.LAST_MEMBERSHIP_CHANGE);
+    return lastChange == null ? 0 : lastChange.version();
   }
 
   private static long computeDigest(SortedMap<String, SystemValue> values) {

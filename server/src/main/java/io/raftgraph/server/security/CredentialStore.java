@@ -93,6 +93,8 @@ public final class CredentialStore {
           new CredentialStore(
               loop, engine.getMetadataStore(loop), authenticator, confirmation, tokenGenerator);
       store.metadata.setCredentialWitnesses(confirmation::isWitness);
+      store.metadata.setNodeSetChangeCondition(
+          version -> confirmation.allowsNodeSetChange(store.metadata, version));
       loop.getEndpoints().register(CreateCredentialRequest.class, store::createCredential);
       loop.getEndpoints().register(RevokeCredentialRequest.class, store::revokeCredential);
       loop.getEndpoints()

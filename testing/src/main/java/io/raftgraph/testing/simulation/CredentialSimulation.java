@@ -1,6 +1,5 @@
 package io.raftgraph.testing.simulation;
 
-import com.google.common.collect.Sets;
 import com.google.protobuf.Message;
 import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.protocol.RaftGraphException;
@@ -46,8 +45,7 @@ final class CredentialSimulation {
 
   private record Token(String name, String secret) {}
 
-  /** {@code nodeIds} are those of the newest map at the acknowledgement. */
-  private record Revocation(Token token, long acknowledgedNs, Set<Integer> nodeIds) {}
+  private record Revocation(Token token, long acknowledgedNs) {}
 
   private final Scheduler scheduler;
   private final SimulatedCluster cluster;
@@ -59,7 +57,6 @@ final class CredentialSimulation {
   private final ArrayDeque<Token> validTokens = new ArrayDeque<>();
 
   private final List<Revocation> revocations = new ArrayList<>();
-  private final Map<Integer, Long> exemptionEndsNsByNode = new HashMap<>();
 
   private final List<Runnable> partitionUndos = new ArrayList<>();
   private int nameCount;
@@ -197,7 +194,7 @@ final class CredentialSimulation {
           } else {
             cluster.logEvent("revoked " + token.name());
             cluster.coverage.increment("credentials.revoked");
-            revocations.add(new Revocation(token, scheduler.getNowNs(), listNewestNodeIds()));
+            revocations.add(new Revocation(token, scheduler.getNowNs()));
             pendingRevocationCount--;
             sendNextCommand();
           }
@@ -227,20 +224,9 @@ final class CredentialSimulation {
     scheduler.schedule(CHECK_INTERVAL_NS, this::checkRevokedTokens);
   }
 
-  /**
-   * Exempts the limit in docs/operating/security.md: majorities of maps that differ in two nodes
-   * need not intersect.
-   */
   private void checkAcceptance(SimulatedProcess process, Revocation revocation) {
-    long nowNs = scheduler.getNowNs();
-    long ageNs = nowNs - revocation.acknowledgedNs();
-    int nodeId = process.machine.nodeId;
-    if (Sets.symmetricDifference(listNodeIds(process.getTopology()), revocation.nodeIds()).size()
-        > 1) {
-      exemptionEndsNsByNode.put(nodeId, nowNs + CREDENTIAL_TIMEOUT.toNanos() + CHECK_INTERVAL_NS);
-    }
-    if (ageNs > CREDENTIAL_TIMEOUT.toNanos()
-        && nowNs > exemptionEndsNsByNode.getOrDefault(nodeId, 0L)) {
+    long ageNs = scheduler.getNowNs() - revocation.acknowledgedNs();
+    if (ageNs > CREDENTIAL_TIMEOUT.toNanos()) {
       throw new PromiseViolation(
           "revocation",
           process.machine,

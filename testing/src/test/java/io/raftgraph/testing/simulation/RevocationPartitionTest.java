@@ -200,19 +200,83 @@ class RevocationPartitionTest {
   }
 
   @Test
-  @ExpectedFailure("nodes that have missed two membership changes confirm a revoked token")
   void majorityOfAnOutdatedMapDoesNotConfirmARevokedToken() {
     partitionMachines(otherMachines);
-    for (int count = 0; count < 2; count++) {
-      MembershipChange change =
-          MembershipChange.newBuilder().setAddNode(cluster.addMachine()).build();
-      partitionMachines(otherMachines);
-      sendRequest(change).join();
-      scheduler.runFor(3 * SECOND_NS);
-    }
+    assertThat(addNode(otherMachines)).isCompleted();
+    assertThat(addNode(otherMachines).exceptionNow())
+        .hasMessageStartingWith("UNAVAILABLE: a majority of the nodes has not confirmed");
+
+    assertThat(revokeToken()).isCompletedExceptionally();
+    partitionMachines(otherMachines.subList(1, 4));
+    assertThat(revokeToken()).isCompleted();
+
+    assertFourOtherNodesRefuseToken();
+  }
+
+  @Test
+  void nodeThatFailedToStoreAMembershipChangeDoesNotConfirmIt() {
+    List<Machine> cutOffMachines = otherMachines.subList(1, 4);
+    fourthMachine.disk.setCapacityBytes(fourthMachine.disk.getUsedBytes());
+    assertThat(addNode(cutOffMachines)).isCompleted();
+    MembershipChange secondChange =
+        MembershipChange.newBuilder().setAddNode(cluster.addMachine()).build();
+    partitionMachines(cutOffMachines);
+    assertThat(sendRequest(secondChange)).isCompletedExceptionally();
+
+    fourthMachine.disk.setCapacityBytes(SimulatedFileSystem.DEFAULT_CAPACITY_BYTES);
+    assertThat(sendRequest(secondChange)).isCompleted();
+  }
+
+  @Test
+  void survivorsOfForceLeaderAddNodesWithoutTheLostMajority() {
+    forceLeaderOnThreeNodes(1000 * SECOND_NS);
+
+    assertThat(addNode(List.of())).isCompleted();
+    assertThat(addNode(List.of())).isCompleted();
+  }
+
+  @Test
+  @ExpectedFailure("after force-leader on a minority, membership changes wait for no majority")
+  void outdatedMapAfterForceLeaderDoesNotConfirmARevokedToken() {
+    forceLeaderOnThreeNodes(40 * SECOND_NS);
+    scheduler.runFor(40 * SECOND_NS);
+    Topology topology = cluster.findNewestTopology().orElseThrow();
+    List<Integer> members = topology.getReplicaNodes(topology.getMetadataShard());
+    metadataMachine = cluster.getMachine(members.getFirst());
+    otherMachines =
+        cluster.getMachines().stream().filter(other -> !members.contains(other.nodeId)).toList();
+    var request = CreateCredentialRequest.newBuilder().setName(NAME).addRoles(AccessRole.ROLE_READ);
+    sendRequest(request.build()).join();
+    addNode(otherMachines).join();
+    addNode(otherMachines).join();
     revokeToken().join();
 
     assertFourOtherNodesRefuseToken();
+  }
+
+  /** The other four nodes return with empty disks after {@code downtimeNs}. */
+  private void forceLeaderOnThreeNodes(long downtimeNs) {
+    partitionMachines(List.of());
+    for (Machine machine : cluster.getMachines()) {
+      if (!otherMachines.subList(0, 3).contains(machine)) {
+        cluster.crashNode(machine, downtimeNs);
+        machine.disk.wipe();
+      }
+    }
+    scheduler.runFor(10 * SECOND_NS);
+    metadataMachine = fourthMachine;
+    sendRequest(ForceLeaderRequest.newBuilder().setAcceptDataLoss(true).build()).join();
+    scheduler.runFor(10 * SECOND_NS);
+  }
+
+  /** Adds a node that does not reach {@code cutOffMachines}. Returns a completed future. */
+  private CompletableFuture<byte[]> addNode(List<Machine> cutOffMachines) {
+    MembershipChange change =
+        MembershipChange.newBuilder().setAddNode(cluster.addMachine()).build();
+    partitionMachines(cutOffMachines);
+    CompletableFuture<byte[]> response = sendRequest(change);
+    scheduler.runFor(3 * SECOND_NS);
+    return response;
   }
 
   private void assertFourOtherNodesRefuseToken() {
