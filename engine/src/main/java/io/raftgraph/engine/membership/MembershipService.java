@@ -47,12 +47,21 @@ public final class MembershipService {
         .register(
             MembershipChange.class,
             (change, context) ->
-                submitChange(loop, controlPlane.getStore(loop), change, context, loop.getNowNs() + CHANGE_TIMEOUT_NS));
+                submitChange(
+                    loop,
+                    controlPlane.getStore(loop),
+                    change,
+                    context,
+                    loop.getNowNs() + CHANGE_TIMEOUT_NS));
     SafeToStopCheck.install(loop, replicas, controlPlane.getStatusService(loop), capacity);
   }
 
   private static void submitChange(
-      EngineLoop loop, MetadataStore metadata, MembershipChange change, RequestContext context, long deadlineNs) {
+      EngineLoop loop,
+      MetadataStore metadata,
+      MembershipChange change,
+      RequestContext context,
+      long deadlineNs) {
     SystemValueCalls.list(
         loop,
         loop.getTopology().getMetadataShard(),
@@ -62,7 +71,8 @@ public final class MembershipService {
           long version = values.isEmpty() ? 0 : values.firstEntry().getValue().version();
           if (context.isCancelled() || loop.hasRecentStall() || loop.getNowNs() >= deadlineNs) {
             context.fail(ErrorCode.UNAVAILABLE, "the request may have been abandoned; repeat it");
-          } else if (!(change.hasAddNode() || change.hasRemoveNode()) || metadata.allowsNodeSetChange(version)) {
+          } else if (!(change.hasAddNode() || change.hasRemoveNode())
+              || metadata.allowsNodeSetChange(version)) {
             sendChange(loop, metadata, version, change, context, deadlineNs);
           } else if (deadlineNs - loop.getNowNs() > MIN_REMAINING_TIME_NS) {
             loop.schedule(
