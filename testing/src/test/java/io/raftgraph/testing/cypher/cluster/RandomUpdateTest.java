@@ -32,7 +32,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * runs more seeds.
  */
 class RandomUpdateTest {
-  private static final int ROUND_COUNT = 6;
+  private static final int ROUND_COUNT = 12;
   private static final int STATEMENTS_PER_CLIENT = 4;
 
   private static final String SCHEMA =
