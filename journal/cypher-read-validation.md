@@ -56,10 +56,15 @@ The version counts only if the statement has read the vertex's edges or all its 
 | Statement | Cost |
 |---|---|
 | Changes a vertex | One batched read of the vertices that it expands and has not read yet. One more expansion if it has read a written vertex's out edges at their targets |
-| Changes edges | About 500 bytes per vertex at which a read returns an edge, 24 if it returns none, and 48 bytes per returned edge, or 200 with `DETACH DELETE`. So 64 MiB hold a million edges of one hub, or about 60,000 vertices with one edge each. Reads inside `IN TRANSACTIONS` count per batch. `COUNT {}` reads the edges instead of the degree |
+| Changes edges | 96 bytes per vertex at which a read returns an edge, 24 if it returns none, and 48 bytes per further edge. `DETACH DELETE` adds 24 per edge and 48 per endpoint. A read towards one neighbor, or of in edges whose sources are used, takes about 500. Reads inside `IN TRANSACTIONS` count per batch. `COUNT {}` reads the edges instead of the degree |
 | `DETACH DELETE` after a match of the vertex's edges | Refused if the matched lists have more than 32,768 edges |
 | Writes with `consistency: FOLLOWER` | Uses leader reads |
 | A keyed `MERGE` of a payment, as in the manual | No further request |
+
+At first every read took those 500 bytes, and `MATCH (c:card) WHERE NOT (c)--() DETACH DELETE c` exceeded 64 MiB on 150,000 cards with one edge each.
+Shrinking ended reads to a summary (`EndedReads`) was not enough. With the first edge in that summary, and sets in `ReturnedEdges`, it needs between 58 and
+61 MiB. By the estimates in the code, about half of that is the vertex cache, which is all that 0.4.0 needed. Forgetting the reads of dropped rows would remove the
+rest, but another row can still write their elements.
 
 A write by `MERGE` of a vertex that is one of several edge sources in a non-atomic commit still has no condition, if it has only its key and no
 `ON CREATE` or `ON MATCH`. With one, parallel loads of overlapping rows would fail each other's batches.

@@ -9,6 +9,9 @@ import io.raftgraph.cypher.value.EdgeId;
 final class EdgeRead {
   private static final long ODD_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
+  /** What an ended read has found, apart from the edges after its first. */
+  record Summary(long number, long lastTimestampMs, boolean isComplete, long firstEdgeHash, long firstVersion) {}
+
   final Expansion expansion;
   final Expansion.Source source;
   final boolean hasInHalves;
@@ -20,11 +23,42 @@ final class EdgeRead {
 
   private boolean isComplete;
 
+  // Many reads return one edge, which then needs no entry in a table.
+  private long firstEdgeHash;
+  private long firstVersion = ElementHashes.MISSING;
+
   EdgeRead(long number, Expansion expansion, EdgeReads.Selection selection) {
     this.number = number;
     this.expansion = expansion;
     source = selection.source();
     hasInHalves = selection.hasInHalves();
+  }
+
+  EdgeRead(Summary summary, Expansion expansion, EdgeReads.Selection selection) {
+    this(summary.number(), expansion, selection);
+    lastTimestampMs = summary.lastTimestampMs();
+    isComplete = summary.isComplete();
+    firstEdgeHash = summary.firstEdgeHash();
+    firstVersion = summary.firstVersion();
+  }
+
+  Summary toSummary() {
+    return new Summary(number, lastTimestampMs, isComplete, firstEdgeHash, firstVersion);
+  }
+
+  /** Returns false if this read already has its first edge, or is a repeat. */
+  boolean trySetFirstEdge(long edgeHash, long version) {
+    if (isComplete || firstVersion != ElementHashes.MISSING) {
+      return false;
+    }
+    firstEdgeHash = edgeHash;
+    firstVersion = version;
+    return true;
+  }
+
+  /** Returns {@link ElementHashes#MISSING} unless {@code edgeHash} is that of the first edge. */
+  long getVersionIfFirst(long edgeHash) {
+    return edgeHash == firstEdgeHash ? firstVersion : ElementHashes.MISSING;
   }
 
   void countEdge(Edge edge) {

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads of edges, with the version of each edge that they have returned. */
 final class EdgeReads {
-  private static final int READ_BYTES = 320;
+  private static final int READ_BYTES = 336;
   private static final int IN_HALF_BYTES = 32;
   private static final int LIST_BYTES = 96;
 
@@ -40,6 +40,11 @@ final class EdgeReads {
       Set<String> neighborLabels,
       List<Condition> conditions,
       boolean hasInHalves) {
+    /** Returns what the reads of a scan share. */
+    Selection withoutVertex() {
+      return withVertex(new VertexId("", ""));
+    }
+
     Selection withVertex(VertexId vertex) {
       return new Selection(
           new Expansion.Source(vertex, source.neighbor(), source.window()),
@@ -60,6 +65,7 @@ final class EdgeReads {
   private final Map<VertexId, List<EdgeRead>> listReads = new HashMap<>();
 
   private final EmptyReads emptyReads = new EmptyReads();
+  private final EndedReads endedReads = new EndedReads();
   private final InListSummary inLists = new InListSummary();
 
   /** The reads with a neighbor, by each of their two vertices. */
@@ -70,7 +76,7 @@ final class EdgeReads {
 
   private final Map<VertexId, List<InHalf>> inHalvesBySource = new HashMap<>();
 
-  /** By {@link EdgeRead#getEntryKey}. */
+  /** By {@link EdgeRead#getEntryKey}. It has a read's first edge only if that has changed. */
   private final Long2LongHashMap returnedVersions = new Long2LongHashMap(MISSING);
 
   /** The result of reading an edge by its identity, or 0, by the edge's hash. */
@@ -98,6 +104,7 @@ final class EdgeReads {
   /** Returns a new read, or an earlier one of {@code selection} that is complete. */
   EdgeRead beginRead(Expansion expansion, Selection selection) {
     EdgeRead earlier = lastReads.get(selection);
+    earlier = earlier != null ? earlier : endedReads.findRead(selection);
     if (earlier != null && earlier.isComplete()) {
       return earlier;
     }
@@ -112,6 +119,23 @@ final class EdgeReads {
       addToList(pairReads, neighbor, read);
     }
     return read;
+  }
+
+  /** Records that {@code read} of {@code selection} returns no further edge, and shrinks it. */
+  void endRead(EdgeRead read, Selection selection) {
+    VertexId vertex = read.source.vertex();
+    List<EdgeRead> list = getList(listReads, vertex);
+    // A repeat shares an earlier read. Testing only the last one keeps the time constant.
+    if (list.isEmpty() || list.getLast() != read || !endedReads.tryAdd(read, selection)) {
+      return;
+    }
+    lastReads.remove(selection, read);
+    list.removeLast();
+    releaseBytes(READ_BYTES - EndedReads.READ_BYTES);
+    if (list.isEmpty()) {
+      listReads.remove(vertex);
+      releaseBytes(LIST_BYTES + budget.estimateBytes(vertex));
+    }
   }
 
   /** Adds a complete read without a result. */
@@ -137,16 +161,16 @@ final class EdgeReads {
   /** With {@code isInHalf}, the edge is also among the {@link #findInHalfReads} of its source. */
   void addEdge(EdgeRead read, Edge edge, boolean isInHalf) {
     long edgeHash = hashEdge(edge.id());
-    long key = read.getEntryKey(edgeHash);
-    long firstVersion = returnedVersions.get(key);
-    if (firstVersion != edge.version()) {
-      returnedVersions.put(
-          key, firstVersion == MISSING && !read.isComplete() ? edge.version() : CHANGED);
+    long firstVersion = getReturnedVersion(read, edgeHash);
+    if (firstVersion != edge.version() && !read.trySetFirstEdge(edgeHash, edge.version())) {
+      long version = firstVersion == MISSING && !read.isComplete() ? edge.version() : CHANGED;
+      if (returnedVersions.put(read.getEntryKey(edgeHash), version) == MISSING) {
+        retainBytes(ENTRY_BYTES);
+      }
     }
     if (firstVersion != MISSING) {
       return;
     }
-    retainBytes(ENTRY_BYTES);
     countReturned(edge.id());
     if (isInHalf) {
       retainBytes(IN_HALF_BYTES);
@@ -202,7 +226,7 @@ final class EdgeReads {
   }
 
   private boolean agreesWith(EdgeRead read, long edgeHash, @Nullable Edge stored) {
-    long returnedVersion = returnedVersions.get(read.getEntryKey(edgeHash));
+    long returnedVersion = getReturnedVersion(read, edgeHash);
     return returnedVersion == MISSING
         ? stored == null || !read.selects(stored)
         : stored != null && stored.version() == returnedVersion;
@@ -254,6 +278,11 @@ final class EdgeReads {
     budget.release(sizeBytes);
   }
 
+  private long getReturnedVersion(EdgeRead read, long edgeHash) {
+    long version = returnedVersions.get(read.getEntryKey(edgeHash));
+    return version == MISSING ? read.getVersionIfFirst(edgeHash) : version;
+  }
+
   private void addSelection(Selection selection) {
     selection.conditions().forEach(condition -> conditionNames.add(condition.property()));
     if (!selection.conditions().isEmpty() || !selection.source().window().equals(TimeWindow.ALL)) {
@@ -266,7 +295,8 @@ final class EdgeReads {
 
   private Stream<EdgeRead> findListReads(VertexId vertex) {
     return Stream.concat(
-        getList(listReads, vertex).stream(), emptyReads.findReads(vertex).stream());
+        Stream.concat(getList(listReads, vertex).stream(), endedReads.findReads(vertex).stream()),
+        emptyReads.findReads(vertex).stream());
   }
 
   private Stream<EdgeRead> findReads(EdgeId id) {
@@ -302,5 +332,10 @@ final class EdgeReads {
 
   private void retainBytes(long bytes) {
     sizeBytes += budget.retain(bytes);
+  }
+
+  private void releaseBytes(long bytes) {
+    budget.release(bytes);
+    sizeBytes -= bytes;
   }
 }

@@ -16,8 +16,6 @@ final class EmptyReads {
   /** Each look-up tests all groups. */
   private static final int MAX_GROUP_COUNT = 16;
 
-  private static final VertexId ANY_VERTEX = new VertexId("", "");
-
   private record Group(Expansion expansion, LongHashSet vertexHashes) {}
 
   private final Map<EdgeReads.Selection, Group> groups = new LinkedHashMap<>();
@@ -28,7 +26,7 @@ final class EmptyReads {
 
   /** Returns false if the read must be kept in full. */
   boolean tryAdd(Expansion expansion, EdgeReads.Selection selection) {
-    EdgeReads.Selection key = selection.withVertex(ANY_VERTEX);
+    EdgeReads.Selection key = selection.withoutVertex();
     if (selection.source().neighbor() != null
         || (groups.size() == MAX_GROUP_COUNT && !groups.containsKey(key))) {
       return false;

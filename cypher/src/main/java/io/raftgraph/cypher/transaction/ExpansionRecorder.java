@@ -51,6 +51,9 @@ final class ExpansionRecorder {
 
   /** Records that the remaining edges of the sources before {@code endIndex} are not read. */
   void skipSourcesBefore(int endIndex) {
+    if (current != null) {
+      reads.endRead(current, createSelection());
+    }
     sourceIndex = endIndex;
     current = null;
   }

@@ -57,23 +57,18 @@ class BudgetTest {
         .isEqualTo(ErrorKind.TIMED_OUT);
   }
 
-  /** An expected failure: a deleting statement remembers the reads of rows that it has dropped. */
+  /** A deleting statement also remembers the reads of rows that it has dropped. */
   @Test
-  void cleanupThatDeletesNothingNeedsMemoryForEachVertexWithAnEdge() {
+  void cleanupThatDeletesNothingNeedsLittleMemoryForEachVertexWithAnEdge() {
     TestDatabase loops = new TestDatabase();
     loops.run("UNWIND range(1, 2000) AS i CREATE (a:n)-[:e]->(a)");
     Limits limits = new Limits(TestDatabase.LIMITS.timeout(), 3L << 19, 10_000, 10_000);
     String match = "MATCH (a:n) WHERE NOT (a)--() ";
 
     loops.run(loops.compile(match + "SET a.x = 1"), Map.of(), TestDatabase.createBudget(limits));
-    assertThat(
-            TestDatabase.catchError(
-                () ->
-                    loops.run(
-                        loops.compile(match + "DETACH DELETE a"),
-                        Map.of(),
-                        TestDatabase.createBudget(limits))))
-        .hasMessageContaining("bytes of memory");
+    loops.run(loops.compile(match + "DETACH DELETE a"), Map.of(), TestDatabase.createBudget(limits));
+
+    assertThat(loops.queryText("MATCH (a:n) RETURN count(a)")).isEqualTo("[[2000]]");
   }
 
   @Test
