@@ -60,7 +60,23 @@ would miss an occupant that is deleted and merged again. The check is now that o
 A merge that scans searches its keys first, because a second scan halved the limit on scanned vertices.
 
 Only a merge that creates an undirected edge, several edges, or a path with a keyless node takes a lock. That costs one commit, and a second if it must
-check an edge in another shard. A change of leader in between fails the transaction.
+check an edge in another shard. A change of leader in between fails a transaction that has no effect yet.
+
+## A lost lock
+
+Losing a lock was thought to be harmless, but it fails a commit that has already written its node. Leaders also move without a fault (`LeaderBalancer`).
+Eight clients merged distinct two-edge paths for 22 s on three nodes, beside `admin transfer-leader`: 6 of 1,836 ended half-written in 10 transfers. With the
+fix, none of 1,926 did in two runs with 14 transfers.
+
+| Option | Verdict |
+|---|---|
+| Acquire the lock again, and repeat the checks of the edges | A merge that has run in between found the node's key taken, and chose another. Those checks do not see its edges, so both paths are completed. `LostLockTest` shows it |
+| **The same, and expect the keys that such a merge would choose to be free** | They follow from the first search without a read. A commit that keeps its lock sends nothing more |
+| Delete the node if the other merge has won | Not built. The node is visible, so a third client's `MERGE` of that node alone may have been confirmed with it. The deletion would lose that write, which is worse than a reported partial result |
+| A new leader grants only renewals during its first lease | Not built. Every change of leader would stop these merges for 5 s |
+
+So a commit that is overtaken still leaves its node (`OpenRaceTest`). A path with several edges and a new node without properties is not resumed:
+that node has no put, so the other merge's node may not exist yet when it is checked.
 
 ## The secret
 

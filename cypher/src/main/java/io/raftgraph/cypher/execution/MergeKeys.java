@@ -168,9 +168,15 @@ final class MergeKeys {
       long patternHash = hashPattern(elements, slots, properties, expected.isEmpty());
       HashValue128 hash = hashElement(create.label(), expected).putLong(patternHash).get();
       DerivedKeys keys = new DerivedKeys(hash, reader);
-      key = searchFreeKey(index -> keys.getVertexKey(create.label(), index), isTaken);
+      LongFunction<String> getKey = index -> keys.getVertexKey(create.label(), index);
+      Set<String> takenKeys = new HashSet<>();
+      key = searchFreeKey(getKey, candidate -> recordIfTaken(candidate, isTaken, takenKeys));
       needsSecondMatch = true;
-      needsLock |= elements.size() > 1;
+      if (elements.size() > 1) {
+        needsLock = true;
+        takenKeys.add(key);
+        addNextVertices(create.label(), getKey, takenKeys);
+      }
       freeKeysBySlot.put(create.slot(), key);
     }
     newVerticesBySlot.put(create.slot(), reader.toCurrent(new VertexId(create.label(), key)));
@@ -179,6 +185,27 @@ final class MergeKeys {
       chosenIds.add(reader.toCurrent(new VertexId(create.label(), key)));
     }
     unmatchedCount += matchingVerticesBySlot.containsKey(create.slot()) ? 0 : 1;
+  }
+
+  private static boolean recordIfTaken(
+      String key, Predicate<String> isTaken, Set<String> takenKeys) {
+    if (isTaken.test(key)) {
+      takenKeys.add(key);
+    }
+    return takenKeys.contains(key);
+  }
+
+  /** Repeats the search without reads, as a merge would run it that finds {@code takenKeys}. */
+  private void addNextVertices(String label, LongFunction<String> getKey, Set<String> takenKeys) {
+    var _ =
+        searchFreeKey(
+            getKey,
+            key -> {
+              if (!takenKeys.contains(key)) {
+                guard.addNext(reader.toCurrent(new VertexId(label, key)));
+              }
+              return takenKeys.contains(key);
+            });
   }
 
   private void addEdge(

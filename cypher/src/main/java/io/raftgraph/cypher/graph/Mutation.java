@@ -40,8 +40,15 @@ public sealed interface Mutation {
   /**
    * Evaluates {@code checks} before any change, and then keeps other commits with the same {@code
    * name} out until {@code newEdges} are put.
+   *
+   * @param vertexChecks what else must hold if the lock is lost and acquired again, or null if no
+   *     check can tell whether another commit has created the pattern in between
    */
-  record LockPattern(long name, List<CheckEdge> newEdges, List<CheckEdge> checks)
+  record LockPattern(
+      long name,
+      List<CheckEdge> newEdges,
+      List<CheckEdge> checks,
+      @Nullable List<CheckVertex> vertexChecks)
       implements Mutation {}
 
   /** Replaces all properties. */

@@ -10,7 +10,12 @@ final class EdgeRead {
   private static final long ODD_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
   /** What an ended read has found, apart from the edges after its first. */
-  record Summary(long number, long lastTimestampMs, boolean isComplete, long firstEdgeHash, long firstVersion) {}
+  record Summary(
+      long number,
+      long lastTimestampMs,
+      boolean isComplete,
+      long firstEdgeHash,
+      long firstVersion) {}
 
   final Expansion expansion;
   final Expansion.Source source;

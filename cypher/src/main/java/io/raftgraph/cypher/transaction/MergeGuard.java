@@ -34,6 +34,7 @@ public final class MergeGuard {
   private final Map<EdgeId, Mutation.ExpectedState> readEdges = new LinkedHashMap<>();
   private final Set<VertexId> newVertices = new LinkedHashSet<>();
   private final Set<EdgeId> newEdges = new LinkedHashSet<>();
+  private final Set<VertexId> nextVertices = new LinkedHashSet<>();
   private @Nullable Long lockName;
 
   /** {@code stored} is null if it was absent, and {@code pattern} has the merged properties. */
@@ -77,6 +78,11 @@ public final class MergeGuard {
 
   public void addNew(EdgeId id) {
     newEdges.add(id);
+  }
+
+  /** Adds a vertex that a concurrent merge may create once it finds the new vertices taken. */
+  public void addNext(VertexId id) {
+    nextVertices.add(id);
   }
 
   /** For a pattern whose elements may be decided in several shards. */
@@ -140,7 +146,29 @@ public final class MergeGuard {
       }
     }
     if (name != null) {
-      conditions.add(new Mutation.LockPattern(name, created, checks));
+      conditions.add(
+          new Mutation.LockPattern(
+              name, created, checks, listVertexChecks(buffer, created.size())));
     }
+  }
+
+  /** See {@link Mutation.LockPattern#vertexChecks}. */
+  private @Nullable List<Mutation.CheckVertex> listVertexChecks(WriteBuffer buffer, int edgeCount) {
+    if (nextVertices.isEmpty()) {
+      return List.of();
+    }
+    // A vertex without a put appears only with an in half, which can arrive after the check.
+    if (edgeCount > 1
+        && newVertices.stream()
+            .map(buffer.vertices::get)
+            .anyMatch(change -> change != null && change.merged)) {
+      return null;
+    }
+    Map<VertexId, Mutation.ExpectedState> states = new LinkedHashMap<>(readVertices);
+    nextVertices.forEach(id -> states.putIfAbsent(id, ABSENT));
+    return states.entrySet().stream()
+        .filter(entry -> !buffer.vertices.containsKey(entry.getKey()))
+        .map(entry -> new Mutation.CheckVertex(toStored(entry.getKey()), entry.getValue()))
+        .toList();
   }
 }

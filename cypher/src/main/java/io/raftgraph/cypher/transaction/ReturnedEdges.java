@@ -26,7 +26,8 @@ final class ReturnedEdges {
     if (returnedHashes.add(ElementHashes.hashEdge(id))) {
       int vertexCount = countsByVertexHash.size();
       changeCounts(id, 1);
-      retainBytes.accept(ENTRY_BYTES / 2 + (long) ENTRY_BYTES * (countsByVertexHash.size() - vertexCount));
+      retainBytes.accept(
+          ENTRY_BYTES / 2 + (long) ENTRY_BYTES * (countsByVertexHash.size() - vertexCount));
     }
   }
 

@@ -5,9 +5,11 @@ import io.raftgraph.cypher.error.CypherException;
 import io.raftgraph.cypher.error.ErrorKind;
 import io.raftgraph.cypher.graph.Mutation;
 import io.raftgraph.cypher.transaction.Transaction;
+import io.raftgraph.cypher.value.EdgeId;
 import io.raftgraph.graph.mutation.CypherConditions;
 import io.raftgraph.graph.mutation.FieldChecks;
 import io.raftgraph.graph.mutation.MutationValidator;
+import io.raftgraph.graph.mutation.Rejection;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.RaftGraphException;
@@ -19,9 +21,11 @@ import io.raftgraph.protocol.v1.WriteResponse;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
@@ -74,6 +78,10 @@ final class Commit {
 
     boolean isRefused() {
       return error != null && Errors.isFinalRejection(error.getCode());
+    }
+
+    boolean hasLostLock() {
+      return error != null && Rejection.LOCK_NOT_HELD.isCauseOf(error);
     }
   }
 
@@ -133,6 +141,14 @@ final class Commit {
     }
     for (Map<Integer, Part> phase : phases) {
       sendPhase(phase.values());
+      while (needsLocksAgain()) {
+        LockRequests renewal = renewLocks(locks);
+        if (renewal == null) {
+          break;
+        }
+        locks = renewal;
+        resendParts(renewal);
+      }
       for (Part part : phase.values()) {
         if (part.error != null) {
           // A part with an unknown outcome may still need its locks.
@@ -144,6 +160,57 @@ final class Commit {
       }
     }
     return null;
+  }
+
+  /** Returns whether only lost locks have failed a commit that its client cannot run again. */
+  private boolean needsLocksAgain() {
+    return (!hasNoEffect() || retries.hasCommitted())
+        && parts.stream().anyMatch(Part::hasLostLock)
+        && parts.stream().allMatch(part -> part.error == null || part.hasLostLock());
+  }
+
+  /**
+   * Replaces {@code lost}, and waits for other holders until the deadline. Returns null if that
+   * fails, above all because another commit has created one of the patterns.
+   */
+  private @Nullable LockRequests renewLocks(LockRequests lost) {
+    Set<EdgeId> remainingEdges = new HashSet<>();
+    for (Part part : parts) {
+      for (Mutation mutation : part.mutations) {
+        if (part.hasLostLock() && mutation instanceof Mutation.PutEdge put) {
+          remainingEdges.add(put.id());
+        }
+      }
+    }
+    lost.releaseLocks();
+    while (!api.isExiting()
+        && !(hasStalled && budget.isCancelled())
+        && api.getMonotonicTimeNs() - deadlineNs < 0) {
+      LockRequests renewal = lost.createRenewal(random.nextLong(), remainingEdges);
+      ErrorDetail error = renewal == null ? null : renewal.acquireLocks();
+      if (error == null) {
+        return renewal;
+      }
+      if (!Errors.isTransient(error.getCode()) && !Rejection.LOCK_NOT_HELD.isCauseOf(error)) {
+        return null;
+      }
+      api.sleep(RetryPolicy.RETRY_DELAY_NS);
+    }
+    return null;
+  }
+
+  /** Sends the parts that had lost a lock under new request ids, as their refusals are logged. */
+  private void resendParts(LockRequests locks) {
+    List<Part> refused = parts.stream().filter(Part::hasLostLock).toList();
+    for (Part part : refused) {
+      part.request.setRequestId(createRequestId()).clearMutations();
+      part.mutations.forEach(mutation -> part.request.addMutations(createMessage(mutation, locks)));
+    }
+    sendPhase(refused);
+  }
+
+  private String createRequestId() {
+    return new UUID(random.nextLong(), random.nextLong()).toString();
   }
 
   /** Returns each phase's parts by shard. */
@@ -193,7 +260,7 @@ final class Commit {
   private Part addPart(long firstAttemptTimeMs) {
     Part part = new Part();
     part.request
-        .setRequestId(new UUID(random.nextLong(), random.nextLong()).toString())
+        .setRequestId(createRequestId())
         .setRequestIdIsUnique(true)
         .setFirstAttemptTimeMs(firstAttemptTimeMs)
         // This only permits several deciding vertices; one shard's mutations are always atomic.

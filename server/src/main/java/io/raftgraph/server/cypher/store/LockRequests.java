@@ -31,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  *
  * Of two commits that each check the edge which the other puts, one finds that edge or has lost its
  * lock: otherwise each would have broken the other's lock before the other acquired it.
+ *
+ * <p>A commit that has lost a lock repeats these steps for its remaining edges. Its new vertices
+ * may exist by then, so it also checks that no other merge has passed over their keys.
  */
 final class LockRequests {
   private static final int TIMEOUT_MS = 3000;
@@ -45,19 +48,47 @@ final class LockRequests {
   private final Map<Integer, WriteRequest.Builder> remoteChecks = new TreeMap<>();
   private final Map<Integer, WriteRequest.Builder> releases = new TreeMap<>();
 
+  private final List<Mutation.LockPattern> patterns = new ArrayList<>();
   private final Set<ShardLock> locks = new HashSet<>();
   private final Map<EdgeId, MergeLock> releasesByEdge = new HashMap<>();
 
-  /** {@code holder} must be random. */
-  LockRequests(NativeApi api, long holder, List<Mutation> mutations) {
+  private LockRequests(NativeApi api, long holder) {
     this.api = api;
     this.holder = holder | 1;
+  }
+
+  /** {@code holder} must be random. */
+  LockRequests(NativeApi api, long holder, List<Mutation> mutations) {
+    this(api, holder);
     for (Mutation mutation : mutations) {
       if (mutation instanceof Mutation.LockPattern lock
           && api.getFeatureLevel() >= CypherConditions.FEATURE_LEVEL) {
-        addLock(lock);
+        addLock(lock, lock.newEdges());
       }
     }
+  }
+
+  /**
+   * Returns the requests that lock the patterns of {@code remainingEdges} again, or null if one
+   * cannot be checked. {@code newHolder} must be random, so that a late acquisition by an earlier
+   * attempt does not count.
+   */
+  @Nullable LockRequests createRenewal(long newHolder, Set<EdgeId> remainingEdges) {
+    LockRequests renewal = new LockRequests(api, newHolder);
+    for (Mutation.LockPattern lock : patterns) {
+      List<Mutation.CheckEdge> edges =
+          lock.newEdges().stream().filter(edge -> remainingEdges.contains(edge.id())).toList();
+      if (edges.isEmpty()) {
+        continue;
+      }
+      List<Mutation.CheckVertex> vertexChecks = lock.vertexChecks();
+      if (vertexChecks == null) {
+        return null;
+      }
+      renewal.addLock(lock, edges);
+      vertexChecks.forEach(check -> renewal.addCheck(renewal.remoteChecks, check, null));
+    }
+    return renewal;
   }
 
   /** Returns the first error, after which nothing is held. */
@@ -84,8 +115,9 @@ final class LockRequests {
     return releasesByEdge.get(edge);
   }
 
-  private void addLock(Mutation.LockPattern lock) {
-    for (Mutation.CheckEdge edge : lock.newEdges()) {
+  private void addLock(Mutation.LockPattern lock, List<Mutation.CheckEdge> newEdges) {
+    patterns.add(lock);
+    for (Mutation.CheckEdge edge : newEdges) {
       int shard = getShard(edge);
       if (locks.add(new ShardLock(shard, lock.name()))) {
         addCheck(acquisitions, edge, createAction(lock, MergeLock.Action.ACQUIRE));
@@ -107,18 +139,17 @@ final class LockRequests {
   }
 
   private void addCheck(
-      Map<Integer, WriteRequest.Builder> requests,
-      Mutation.CheckEdge edge,
-      @Nullable MergeLock action) {
+      Map<Integer, WriteRequest.Builder> requests, Mutation check, @Nullable MergeLock action) {
     requests
         .computeIfAbsent(
-            getShard(edge),
+            getShard(check),
             _ -> WriteRequest.newBuilder().setAllowPartial(true).setTimeoutMs(TIMEOUT_MS))
-        .addMutations(MutationMessages.toMessage(edge, action));
+        .addMutations(MutationMessages.toMessage(check, action));
   }
 
-  private int getShard(Mutation.CheckEdge edge) {
-    return ShardRouting.getShard(Messages.toMessage(edge.id().source()), api.getShardCount());
+  private int getShard(Mutation check) {
+    return ShardRouting.getShard(
+        Messages.toMessage(check.getDecidingVertex()), api.getShardCount());
   }
 
   private @Nullable ErrorDetail sendRequests(Map<Integer, WriteRequest.Builder> requests) {

@@ -27,6 +27,10 @@ final class RetryPolicy {
     hasCommitted = true;
   }
 
+  boolean hasCommitted() {
+    return hasCommitted;
+  }
+
   /** Waits until the request that got {@code error} may be sent again, or throws that error. */
   void awaitRetry(ErrorDetail error, Budget budget) {
     // Bulk requests are refused first under load, and running a long statement again costs more.

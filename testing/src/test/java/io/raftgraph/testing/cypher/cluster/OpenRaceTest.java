@@ -67,7 +67,7 @@ class OpenRaceTest {
   }
 
   @Test
-  @ExpectedFailure("a commit that loses its lock between two phases leaves its node")
+  @ExpectedFailure("a commit that another merge overtakes between two phases leaves its node")
   void mergeThatStallsBetweenItsPhasesLeavesNoNode() {
     String text = PAIR + "MERGE (a)-[:f]->(:m {x: 1})<-[:f]-(b)";
     runBefore(

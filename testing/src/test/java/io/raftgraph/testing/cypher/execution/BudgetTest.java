@@ -66,7 +66,8 @@ class BudgetTest {
     String match = "MATCH (a:n) WHERE NOT (a)--() ";
 
     loops.run(loops.compile(match + "SET a.x = 1"), Map.of(), TestDatabase.createBudget(limits));
-    loops.run(loops.compile(match + "DETACH DELETE a"), Map.of(), TestDatabase.createBudget(limits));
+    loops.run(
+        loops.compile(match + "DETACH DELETE a"), Map.of(), TestDatabase.createBudget(limits));
 
     assertThat(loops.queryText("MATCH (a:n) RETURN count(a)")).isEqualTo("[[2000]]");
   }
