@@ -16,3 +16,5 @@ No message passes between S and T meanwhile, and no promise may rest on clocks. 
 
 Keeping the edge loses no data and contradicts no response, so it stays. An erasure [refuses](erasure-in-an-outage.md), and is the exact delete for those who prefer that.
 `ErasureCoverageTest.plainDeleteCoversAnUnacknowledgedEdgeOfAnUnreachableShard` is an expected failure.
+
+A second reader (model) found that this argument covers only writes that commit at the source first. A write that first commits an intent at its target appears exact and available, for one more commit per edge. That design was not built.

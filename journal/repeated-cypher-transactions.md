@@ -43,3 +43,5 @@ The surviving nodes have stored the same and receive the same bytes. The first r
 the statements and parameters. That would be safe, but it adds a commit to every writing transaction of every driver, and it turns the ordinary retry of a contended, identical
 increment into an error that no driver retries. It also misses functions that generate a parameter on each attempt, and drivers without telemetry. We judged that worse than
 asking for a key or an id, and did not measure it.
+
+A second reader (model) accepts that no exact fix exists. Rejecting the partial fix with digests is a decision, not a proof, and it rests on no measurement.

@@ -22,3 +22,5 @@ Let request A with id X be saved in shard 1, and let all nodes that took part in
 so they treat B like a first use. They either apply it, or refuse every write while some nodes are unreachable, which P5 forbids. More copies of a claim only raise the number of nodes that must fail.
 
 So a reuse is still applied if no reachable replica of the home shard has the first claim: all are down, the remaining one lags or has restarted since it held the claim, or the reuse reaches a new leader on another node before the held claim does.
+
+A second reader (model) accepts the proof where all nodes of the first request are unreachable. The cases of a lagging, restarted or newly elected replica are decisions on cost. The list omits deferral calls that fail or arrive late, eviction at 250,000 claims, and feature level 1.

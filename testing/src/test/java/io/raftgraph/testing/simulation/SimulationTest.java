@@ -21,8 +21,6 @@ class SimulationTest {
           MessageType.BULK_SHARD_READ,
           MessageType.FIND_TIME,
           MessageType.AWAIT_MIRRORS,
-          // Only release 0.4.0 and earlier send it.
-          MessageType.FLOOR_REQUEST,
           MessageType.GET_GROUP,
           MessageType.LIST_GROUPS,
           MessageType.LOSS_REPORT,
@@ -31,7 +29,13 @@ class SimulationTest {
           MessageType.LIST_READS,
           MessageType.CANCEL_READS,
           MessageType.GET_LOAD,
-          MessageType.SEARCH_EDGES);
+          MessageType.SEARCH_EDGES,
+          // Only release 0.4.0 and earlier send the rest.
+          MessageType.FLOOR_REQUEST,
+          MessageType.WITNESS_CLAIM,
+          MessageType.CLAIM_VOTE,
+          MessageType.LIST_HELD_CLAIMS,
+          MessageType.START_CLAIM_ROUND);
 
   private static final int SEED_COUNT = 1000;
 
