@@ -194,11 +194,13 @@ public final class NodeStorage implements AutoCloseable {
    */
   private boolean hasAbandonedFiles(ShardWalState walState, SegmentRecovery recovery) {
     LogPosition end = recovery.getEnd();
+    boolean hasGap = !walState.isReachedBy(end.index(), end.term());
+    // After a gap, only the entries may tell the epoch: a replay can leave the base's term unknown.
+    long walTerm = walState.getLastTermThrough(hasGap ? Long.MAX_VALUE : end.index());
     return recovery.hasSnapshotOfEarlierEpoch(host::getEpoch)
         || (end.index() > 0
-            && host.getEpoch(end.term()) < host.getEpoch(walState.getLastTermThrough(end.index()))
-            && (walState.isReachedBy(end.index(), end.term())
-                || recovery.getDamagedPaths(true).isEmpty()));
+            && host.getEpoch(end.term()) < host.getEpoch(walTerm)
+            && (!hasGap || recovery.getDamagedPaths(true).isEmpty()));
   }
 
   /** Opens the segments of {@code shard}, and reduces {@code walState} to what follows them. */

@@ -37,7 +37,14 @@ class AbandonedFilesTest {
   private final Machine machine = cluster.cluster.getMachine(2);
 
   @ParameterizedTest
-  @CsvSource({"shards/0/.*,1", "shards/0/.*,400", "shards/0/.*snapshot,1"})
+  @CsvSource({
+    "shards/0/.*,1",
+    "shards/0/.*,260",
+    "shards/0/.*,400",
+    "shards/0/.*,455",
+    "shards/0/.*segment,400",
+    "shards/0/.*snapshot,1"
+  })
   void replicaDropsTheFilesOfTheAbandonedHistory(String restoredPaths, int laterWriteCount) {
     Image oldDisk = rebuildWithoutLastWrites();
     writeVertex(3, SAVED_VERTEX, laterWriteCount);
