@@ -40,3 +40,5 @@ An archive needs every entry, and retention expired those without changes early,
 | Copy the segment's retained entries, and delete the segment | Built. On an idle shard the copy has a few entries. A standby uses the same call after each snapshot |
 
 Deleting the segment before the copy appears would show a log that needs a backfill for an instant, so the copy appears first, and recovery accepts a second segment that starts within the first.
+Release 0.4.0 reports that overlap as damage. Below feature level 2 the copy is therefore stored as quarantined, and renamed after the deletion; after a crash, the backfill of either release restores it.
+Not trimming until `admin finalize` would have kept erased values for a second retention time.

@@ -171,7 +171,7 @@ final class StagedShard implements AutoCloseable {
     log.deleteQuarantinedBefore(Long.MAX_VALUE);
     if (log.getStart().index() < id.index()) {
       log.sealActiveSegment();
-      log.trimPrefix(id.index() + 1);
+      log.trimPrefix(id.index() + 1, true);
     }
   }
 

@@ -24,6 +24,9 @@ final class SegmentCleaner {
   /** On a low disk, a checkpoint writes at most this many bytes per byte of log that it frees. */
   private static final int MAX_WRITE_AMPLIFICATION = 8;
 
+  /** Release 0.4.0 reports two overlapping segments as damage. */
+  private static final int SEGMENT_OVERLAP_FEATURE_LEVEL = 2;
+
   private final Replica replica;
   private final SegmentLog log;
   private boolean isBusy;
@@ -71,7 +74,12 @@ final class SegmentCleaner {
       blockedSinceNs = Long.MAX_VALUE;
       replica.getLoop().getMeterRegistry().counter("raftgraph.retention.truncations").increment();
       long endIndex = Math.min(retainedIndex, snapshotIndex + 1);
-      runTask(needsTrim ? () -> log.trimPrefix(endIndex) : () -> log.truncatePrefix(endIndex));
+      boolean allowsOverlap =
+          replica.getLoop().getTopology().getFeatureLevel() >= SEGMENT_OVERLAP_FEATURE_LEVEL;
+      runTask(
+          needsTrim
+              ? () -> log.trimPrefix(endIndex, allowsOverlap)
+              : () -> log.truncatePrefix(endIndex));
     } else {
       long expiredBytes =
           ranges.stream()

@@ -44,9 +44,13 @@ public final class SegmentCopy implements AutoCloseable {
   }
 
   void commit(LogPosition header) {
+    commit(header, path);
+  }
+
+  void commit(LogPosition header, String targetPath) {
     file.write(0, ByteBuffer.wrap(header.encode()));
     file.sync();
-    fileSystem.rename(temporaryPath, path);
+    fileSystem.rename(temporaryPath, targetPath);
     fileSystem.syncDirectory(FileSystem.getParent(path));
   }
 

@@ -35,6 +35,17 @@ final class SegmentFiles {
     this.segments = List.copyOf(segments);
   }
 
+  /** Sets {@code segments} after {@code changeFiles}, which may delete a file of the current ones. */
+  synchronized void replaceSegments(List<Segment> segments, Runnable changeFiles) {
+    changeFiles.run();
+    setSegments(segments);
+  }
+
+  /** Waits for {@link #replaceSegments}, so that a file that it deletes does not count as damaged. */
+  private synchronized boolean containsSegment(Segment segment) {
+    return segments.contains(segment);
+  }
+
   /** Reads from one file; returns no bytes if no file holds {@code fromIndex}. */
   byte[] readRecords(long fromIndex, long toIndex, int maxBytes) {
     byte[] records =
@@ -144,7 +155,7 @@ final class SegmentFiles {
     try (StorageFile file = fileSystem.open(segment.getPath(), FileSystem.OpenMode.READ)) {
       return action.apply(file);
     } catch (CorruptFileException | UncheckedIOException e) {
-      if (!segments.contains(segment)) {
+      if (!containsSegment(segment)) {
         return null;
       }
       segment.markCorrupt();

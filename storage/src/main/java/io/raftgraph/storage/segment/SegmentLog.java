@@ -351,8 +351,11 @@ public final class SegmentLog implements AutoCloseable {
   /**
    * Like {@link #truncatePrefix}, but also replaces a sealed segment that has earlier entries by a
    * copy without them. The shard's snapshot must include those entries.
+   *
+   * @param allowsOverlap whether a crash may leave both segments. Otherwise it may leave only the
+   *     copy, for {@link #restoreQuarantinedSegment}, so the snapshot must include the whole segment
    */
-  public void trimPrefix(long firstRetainedIndex) {
+  public void trimPrefix(long firstRetainedIndex, boolean allowsOverlap) {
     truncatePrefix(firstRetainedIndex);
     List<Segment> segments = files.getSegments();
     LogPosition start = findPosition(position -> position.index() < firstRetainedIndex);
@@ -370,7 +373,7 @@ public final class SegmentLog implements AutoCloseable {
         }
         copy.append(EncodedRecords.verify(first.getPath(), ByteBuffer.wrap(records), index));
       }
-      modifyFiles(() -> writer.replaceFirstSegment(first, copy));
+      modifyFiles(() -> writer.replaceFirstSegment(first, copy, allowsOverlap));
     }
   }
 

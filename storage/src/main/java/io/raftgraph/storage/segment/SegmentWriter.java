@@ -160,17 +160,30 @@ final class SegmentWriter {
 
   /**
    * Replaces {@code first}, if it still is the first segment, by {@code copy}, which has its last
-   * entries. A crash may leave both files.
+   * entries. A crash may leave both files if {@code allowsOverlap}, and otherwise {@code copy}
+   * quarantined.
    */
-  void replaceFirstSegment(Segment first, SegmentCopy copy) {
+  void replaceFirstSegment(Segment first, SegmentCopy copy, boolean allowsOverlap) {
     List<Segment> segments = new ArrayList<>(files.getSegments());
     if (segments.indexOf(first) == 0) {
       Segment segment = new Segment(directory, copy.getRange().start());
       segment.setEnd(first.getEnd());
-      copy.commit(segment.getStart());
       segments.set(0, segment);
-      files.setSegments(segments);
-      Truncation.deleteDurably(fileSystem, directory, first.getPath());
+      if (allowsOverlap) {
+        copy.commit(segment.getStart());
+        files.setSegments(segments);
+        Truncation.deleteDurably(fileSystem, directory, first.getPath());
+      } else {
+        String quarantinedPath = segment.getPath() + SegmentRecovery.QUARANTINE_SUFFIX;
+        copy.commit(segment.getStart(), quarantinedPath);
+        files.replaceSegments(
+            segments,
+            () -> {
+              Truncation.deleteDurably(fileSystem, directory, first.getPath());
+              fileSystem.rename(quarantinedPath, segment.getPath());
+            });
+        fileSystem.syncDirectory(directory);
+      }
     }
   }
 

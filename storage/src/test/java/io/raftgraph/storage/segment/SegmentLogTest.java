@@ -75,7 +75,7 @@ class SegmentLogTest {
       log.sync();
       disk.scheduleCrash(mutationCount);
       try {
-        log.trimPrefix(6);
+        log.trimPrefix(6, true);
         hasCrashed = false;
       } catch (SimulatedCrashError e) {
         // The recovery below checks what remains.
@@ -86,7 +86,41 @@ class SegmentLogTest {
       assertThat(recovery.hasLostHistory()).isFalse();
       assertThat(recovery.getDamagedPaths(true)).isEmpty();
       SegmentLog recovered = recovery.open(environment, false);
-      recovered.trimPrefix(6);
+      recovered.trimPrefix(6, true);
+      assertThat(recovered.getFirstIndex()).isEqualTo(6);
+      assertThat(recovered.readEntries(6, 1000)).hasSize(5);
+      assertThat(disk.list(directory)).hasSize(2);
+    }
+  }
+
+  @Test
+  void crashInATrimWithoutOverlapLeavesConsecutiveSegmentsAndTheRetainedEntries() {
+    boolean hasCrashed = true;
+    for (int mutationCount = 0; hasCrashed; mutationCount++) {
+      String directory = "trimmed-" + mutationCount;
+      SegmentLog log = new SegmentLog(environment, directory);
+      appendThrough(log, 10);
+      log.sealActiveSegment();
+      log.sync();
+      disk.scheduleCrash(mutationCount);
+      try {
+        log.trimPrefix(6, false);
+        hasCrashed = false;
+      } catch (SimulatedCrashError e) {
+        // The recovery below checks what remains.
+      }
+      disk.crashProcess();
+
+      assertThat(disk.list(directory).stream().filter(name -> name.endsWith(Segment.SUFFIX)))
+          .hasSizeLessThanOrEqualTo(2);
+      SegmentRecovery recovery = new SegmentRecovery(disk, directory, 10, 1);
+      assertThat(recovery.hasLostHistory()).isFalse();
+      assertThat(recovery.getDamagedPaths(true)).isEmpty();
+      SegmentLog recovered = recovery.open(environment, false);
+      if (recovered.getFirstIndex() > 6) {
+        assertThat(recovered.restoreQuarantinedSegment()).isTrue();
+      }
+      recovered.trimPrefix(6, false);
       assertThat(recovered.getFirstIndex()).isEqualTo(6);
       assertThat(recovered.readEntries(6, 1000)).hasSize(5);
       assertThat(disk.list(directory)).hasSize(2);
