@@ -161,14 +161,17 @@ final class FloorAdvancer {
     long expiredIndex = ages.getExpiredIndex();
     long reliableIndex = ages.findLastReliableIndex();
     long minTimeMs = decodeTimeMs(replica.getState().getSystemValue(SystemKeys.UNRELIABLE_TIMES));
+    Predicate<LogPosition> isExpiredByAgeOrSize =
+        position ->
+            position.index() <= expiredIndex || end.offset() - position.offset() >= sizeBytes;
     searchFloor(
         replica,
         position ->
             position.index() < indexLimit
-                && (position.index() <= expiredIndex
+                && (isExpiredByAgeOrSize.test(position)
                     || (position.index() <= reliableIndex
-                        && deletionTimeMs - Math.max(minTimeMs, position.timeMs()) >= retentionMs)
-                    || end.offset() - position.offset() >= sizeBytes),
+                        && deletionTimeMs - Math.max(minTimeMs, position.timeMs()) >= retentionMs)),
+        isExpiredByAgeOrSize,
         floor -> {
           if (!canLogFloor(floor, timeMs)) {
             isSearching = false;
@@ -212,6 +215,16 @@ final class FloorAdvancer {
       Predicate<LogPosition> isExpired,
       Consumer<RetentionFloor> onFound,
       Consumer<Exception> onFailure) {
+    searchFloor(replica, isExpired, _ -> true, onFound, onFailure);
+  }
+
+  /** The entries after the last expired command must also satisfy {@code isExpiredWithoutTime}. */
+  private static void searchFloor(
+      Replica replica,
+      Predicate<LogPosition> isExpired,
+      Predicate<LogPosition> isExpiredWithoutTime,
+      Consumer<RetentionFloor> onFound,
+      Consumer<Exception> onFailure) {
     SegmentLog log = replica.getLog();
     RetentionFloor lowest = RetentionFloor.read(replica.getState());
     RetentionFloor highest =
@@ -219,17 +232,26 @@ final class FloorAdvancer {
             log.getLastIndex() + 1, replica.getState().getNextSequence(), Long.MAX_VALUE);
     replica
         .getFileTasks()
-        .run(() -> findFloor(log, isExpired, lowest, highest), onFound, onFailure);
+        .run(() -> findFloor(log, isExpired, isExpiredWithoutTime, lowest, highest), onFound, onFailure);
   }
 
   private static RetentionFloor findFloor(
       SegmentLog log,
       Predicate<LogPosition> isExpired,
+      Predicate<LogPosition> isExpiredWithoutTime,
       RetentionFloor lowest,
       RetentionFloor highest) {
     LogPosition lastExpired =
         log.findPosition(
             position -> position.index() < highest.index() && isExpired.test(position));
+    // Only a command logs a time. A later entry has that time too, although it may be much younger.
+    while (lastExpired != null
+        && lastExpired.index() >= lowest.index()
+        && !isExpiredWithoutTime.test(lastExpired)
+        && lacksLoggedTime(log, lastExpired.index())) {
+      long retainedIndex = lastExpired.index();
+      lastExpired = log.findPosition(position -> position.index() < retainedIndex);
+    }
     if (lastExpired == null || lastExpired.index() < lowest.index()) {
       return lowest;
     }
@@ -242,6 +264,17 @@ final class FloorAdvancer {
             ? lowest.expiredTimeMs()
             : findLastChangeTimeMs(
                 log, lowest, new RetentionFloor(floorIndex, sequence, lastExpired.timeMs())));
+  }
+
+  private static boolean lacksLoggedTime(SegmentLog log, long index) {
+    try {
+      return log.readEntries(index, 1).stream()
+          .limit(1)
+          .anyMatch(entry -> entry.type() != Entry.COMMAND);
+    } catch (CorruptFileException e) {
+      // A damaged segment must still expire.
+      return false;
+    }
   }
 
   /**

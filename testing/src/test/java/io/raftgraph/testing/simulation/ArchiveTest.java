@@ -141,6 +141,29 @@ class ArchiveTest {
   }
 
   @Test
+  void electionInAnOutageAcrossTheExpiryOfTheLastChangeLeavesNoGap() {
+    try (BlockingCluster cluster = new BlockingCluster(8, Map.of("log.retention.time", "200s"))) {
+      ArchiveOperator operator =
+          new ArchiveOperator(
+              cluster.cluster,
+              new Archiver.Options(Duration.ofDays(1), Duration.ofDays(1), 1 << 30));
+      catchUp(cluster, operator);
+      putRisk(cluster, 1);
+      cluster.runFor(Duration.ofSeconds(170));
+      catchUp(cluster, operator);
+
+      for (int nodeId = 1; nodeId <= 3; nodeId++) {
+        cluster.crashNode(nodeId, Duration.ofSeconds(3));
+        cluster.runFor(Duration.ofSeconds(6));
+      }
+      cluster.runFor(Duration.ofSeconds(60));
+      catchUp(cluster, operator);
+
+      assertThat(operator.gapCauses).isEmpty();
+    }
+  }
+
+  @Test
   void archiveReturnsToTheMajorityOnceAMistakenPlanIsWiped() {
     try (BlockingCluster cluster = new BlockingCluster(9, Map.of())) {
       ArchiveOperator operator = new ArchiveOperator(cluster.cluster, OPTIONS);
