@@ -14,7 +14,17 @@ Problem: a restore that was repeated after a crash in the founding skipped archi
 
 Checking the staged state in `Init` is not enough: the second run could take over the other nodes while the lowest one founds the first run's cluster.
 So a run begins on the lowest node, which also gets `Init` first. That still failed when a run was paused after that call, and reached the others once a second run had founded the cluster.
-The lowest node therefore numbers the runs, and the others refuse a lower number. Two overlapping runs with different lowest nodes have no common arbiter; `PrepareInit` keeps them apart only for its minute.
+The lowest node therefore numbers the runs, and the others refuse a lower number. Two overlapping runs with different lowest nodes have no common arbiter, so each node belongs to the last run that began on it before it had a map.
+
+## A repetition without the lowest node
+
+The lowest node may die after it has stored the map. A repetition without it took the others over, and then failed on the reservation of `PrepareInit`. When that node returned, they joined its cluster and deleted their files.
+
+| Option | Verdict |
+|---|---|
+| Check the reservation before the sessions | The same loss follows after its minute, if the repetition is interrupted |
+| Refuse a run without the lowest node of a prepared one | A dead node would block the promotion for good |
+| A node that was taken over ignores the earlier run's map, and a restore need not wait for the reservation of another (built) | The repetition succeeds at once. The node that returns is in another cluster, and must be emptied |
 
 ## The old primary
 
@@ -27,6 +37,9 @@ To be safe it would have to refuse writes whenever it has not reached the archiv
 | Refuse the promotion while the archive shows new changes (built) | Covers the same case without either. It waits 2 s if the archive's end is under 10 s old, and misses a primary without a change in that time |
 
 `RestoreRunTest.primaryRefusesWritesAfterAPromotion` is the expected failure for the rest.
+
+A second reader's verdict: this argument holds only if the primary must keep serving without the archive. Otherwise a lease would fix it, so it is a trade-off and no proof that a fix is impossible.
+Also, the promotion's check is skipped with `--until`.
 
 ## An outdated copy
 

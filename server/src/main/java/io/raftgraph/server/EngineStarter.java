@@ -178,7 +178,8 @@ final class EngineStarter {
         loop,
         seed,
         (map, isFirstProcess) ->
-            protocol.acceptSeedMap(map, isFirstProcess, sockets.getDiscoveryHistory()));
+            protocol.acceptSeedMap(
+                map, isFirstProcess, sockets.getDiscoveryHistory(), restoreArea));
   }
 
   private void prepareInit(PrepareInitRequest request, RequestContext context) {

@@ -33,6 +33,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 
@@ -98,6 +99,24 @@ public final class RestoreArea implements AutoCloseable {
       checkFounding(restoredClusterId);
       decision.run();
       isFounding = true;
+    }
+  }
+
+  /**
+   * Runs {@code decision}, unless the node has staged files that a later run has taken over from
+   * the restore of {@code restoredClusterId}. If that returns true, refuses all later sessions.
+   * Does not block.
+   *
+   * @return false if {@code decision} has not run
+   */
+  public boolean tryFounding(long restoredClusterId, BooleanSupplier decision) {
+    synchronized (foundingLock) {
+      RestoreAreaState current = state;
+      if (current.getClusterId() != 0 && current.getNewClusterId() != restoredClusterId) {
+        return false;
+      }
+      isFounding |= decision.getAsBoolean();
+      return true;
     }
   }
 

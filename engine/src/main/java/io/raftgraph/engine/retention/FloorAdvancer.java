@@ -232,7 +232,10 @@ final class FloorAdvancer {
             log.getLastIndex() + 1, replica.getState().getNextSequence(), Long.MAX_VALUE);
     replica
         .getFileTasks()
-        .run(() -> findFloor(log, isExpired, isExpiredWithoutTime, lowest, highest), onFound, onFailure);
+        .run(
+            () -> findFloor(log, isExpired, isExpiredWithoutTime, lowest, highest),
+            onFound,
+            onFailure);
   }
 
   private static RetentionFloor findFloor(

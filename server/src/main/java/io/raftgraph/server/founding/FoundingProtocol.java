@@ -1,5 +1,6 @@
 package io.raftgraph.server.founding;
 
+import io.raftgraph.engine.archive.RestoreArea;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.protocol.v1.ErrorCode;
@@ -50,6 +51,8 @@ public final class FoundingProtocol {
   private long joinAllowedAtNs;
   private Set<Integer> preparedNodeIds = Set.of();
   private long reservationEndNs;
+  private boolean isReservedForRestore;
+  private volatile long ignoredClusterId;
   private volatile @Nullable ClusterMap foundingMap;
   private volatile List<HostPort> foundingPeers;
   private volatile boolean isFounder;
@@ -110,6 +113,36 @@ public final class FoundingProtocol {
   }
 
   /**
+   * Like {@link #acceptSeedMap(ClusterMap, boolean, DiscoveryHistory)}, but ignores the map of a
+   * restore from which a later run has taken {@code restoreArea} over. Joining would delete the
+   * staged files, which that map counts on.
+   */
+  public void acceptSeedMap(
+      ClusterMap map, boolean isFirstProcess, DiscoveryHistory history, RestoreArea restoreArea) {
+    boolean isPreparedRestore =
+        map.getRestoreEpoch() != 0
+            && map.getInitNoncesList().stream()
+                .anyMatch(nonce -> nonce == initNonce || preparation.isEarlierNonce(nonce));
+    if (!isPreparedRestore) {
+      acceptSeedMap(map, isFirstProcess, history);
+      return;
+    }
+    boolean isAccepted =
+        restoreArea.tryFounding(
+            map.getClusterId(),
+            () -> {
+              acceptSeedMap(map, isFirstProcess, history);
+              return decision.isDone();
+            });
+    if (!isAccepted && !decision.isDone() && ignoredClusterId != map.getClusterId()) {
+      ignoredClusterId = map.getClusterId();
+      LOG.warn(
+          "Ignoring cluster {} of a seed, because a later run of 'raftgraph restore' has taken over this node; complete that run, and empty the data directory of each node that it leaves out",
+          Long.toHexString(map.getClusterId()));
+    }
+  }
+
+  /**
    * Handles the reply of a seed, whose {@link DiscoveryHistory} returned {@code isFirstProcess}.
    */
   public synchronized void acceptSeedMap(
@@ -135,7 +168,7 @@ public final class FoundingProtocol {
   public synchronized long prepareInit(PrepareInitRequest request) {
     requireUndecided();
     List<HostPort> peers = parsePeerAddresses(request.getPeerAddressesList());
-    reserveForNodes(new TreeSet<>(request.getNodesList()));
+    reserveForNodes(new TreeSet<>(request.getNodesList()), request.getRestoredClusterId() != 0);
     preparation.store(initNonce, peers);
     foundingPeers = peers;
     // Otherwise repeated calls would keep an emptied node out of its cluster.
@@ -157,11 +190,14 @@ public final class FoundingProtocol {
   }
 
   /**
-   * The lowest node orders commands with equal {@code nodeIds}; others could each get some nodes.
+   * The lowest node orders commands with equal {@code nodeIds}; others could each get some nodes. A
+   * restore has already taken the node over from an earlier one, so it need not wait for that.
    */
-  private void reserveForNodes(Set<Integer> nodeIds) {
+  private void reserveForNodes(Set<Integer> nodeIds, boolean isRestore) {
     long remainingNs = reservationEndNs - clockNs.getAsLong();
-    if (remainingNs > 0 && !nodeIds.equals(preparedNodeIds)) {
+    if (remainingNs > 0
+        && !nodeIds.equals(preparedNodeIds)
+        && !(isRestore && isReservedForRestore)) {
       throw new RaftGraphException(
           ErrorCode.CONDITION_FAILED,
           "another 'admin init' has prepared node %d for a cluster of the nodes %s; if that command has ended, retry in %d s"
@@ -171,6 +207,7 @@ public final class FoundingProtocol {
                   TimeUnit.NANOSECONDS.toSeconds(remainingNs) + 1));
     }
     preparedNodeIds = nodeIds;
+    isReservedForRestore = isRestore;
     reservationEndNs = clockNs.getAsLong() + INIT_WINDOW_NS;
   }
 

@@ -35,13 +35,17 @@ final class SegmentFiles {
     this.segments = List.copyOf(segments);
   }
 
-  /** Sets {@code segments} after {@code changeFiles}, which may delete a file of the current ones. */
+  /**
+   * Sets {@code segments} after {@code changeFiles}, which may delete a file of the current ones.
+   */
   synchronized void replaceSegments(List<Segment> segments, Runnable changeFiles) {
     changeFiles.run();
     setSegments(segments);
   }
 
-  /** Waits for {@link #replaceSegments}, so that a file that it deletes does not count as damaged. */
+  /**
+   * Waits for {@link #replaceSegments}, so that a file that it deletes does not count as damaged.
+   */
   private synchronized boolean containsSegment(Segment segment) {
     return segments.contains(segment);
   }

@@ -353,7 +353,8 @@ public final class SegmentLog implements AutoCloseable {
    * copy without them. The shard's snapshot must include those entries.
    *
    * @param allowsOverlap whether a crash may leave both segments. Otherwise it may leave only the
-   *     copy, for {@link #restoreQuarantinedSegment}, so the snapshot must include the whole segment
+   *     copy, for {@link #restoreQuarantinedSegment}, so the snapshot must include the whole
+   *     segment
    */
   public void trimPrefix(long firstRetainedIndex, boolean allowsOverlap) {
     truncatePrefix(firstRetainedIndex);

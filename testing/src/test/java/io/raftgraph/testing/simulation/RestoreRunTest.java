@@ -26,7 +26,10 @@ import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.protocol.v1.EdgeTtl;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.NodeInfo;
+import io.raftgraph.protocol.v1.PrepareInitRequest;
 import io.raftgraph.protocol.v1.VertexId;
+import io.raftgraph.server.founding.FoundingProtocol;
+import io.raftgraph.server.peer.DiscoveryHistory;
 import io.raftgraph.storage.simulation.SimulatedCrashError;
 import io.raftgraph.storage.simulation.SimulatedFileSystem;
 import io.raftgraph.testing.ExpectedFailure;
@@ -198,6 +201,49 @@ class RestoreRunTest {
       }
     }
     assertThat(foundedCount).as("foundings of the finished run").isPositive();
+  }
+
+  @Test
+  void repetitionWithoutTheLowestNodeIgnoresTheMapOfThatNode() {
+    archiveWrites();
+    for (boolean restartsNode : List.of(false, true)) {
+      Target target = new Target(3);
+      FoundingProtocol protocol = createProtocol(target.disks.get(1), 7);
+      ClusterMap first = prepareMap(protocol, target.restoreLatest(_ -> {}), List.of(1, 2, 3));
+      ClusterMap staged = target.restoreLatest(_ -> {});
+      if (restartsNode) {
+        target.restartNodes();
+        protocol = createProtocol(target.disks.get(1), 8);
+      }
+      RestoreArea area = target.areas.get(1);
+
+      protocol.acceptSeedMap(first, false, new DiscoveryHistory(1), area);
+      assertThat(protocol.getDecision()).isNotDone();
+
+      ClusterMap second = prepareMap(protocol, staged, List.of(2, 3));
+      protocol.acceptSeedMap(second, false, new DiscoveryHistory(1), area);
+      assertThat(protocol.getDecision())
+          .isCompletedWithValue(
+              new FoundingProtocol.Decision(FoundingProtocol.StartMode.CREATE, second));
+      assertThatThrownBy(() -> target.restoreLatest(_ -> {}))
+          .hasMessageContaining("already in a cluster");
+    }
+  }
+
+  /** Returns the protocol of a process of node 2. */
+  private static FoundingProtocol createProtocol(SimulatedFileSystem disk, long initNonce) {
+    return new FoundingProtocol(
+        listNodes(2).getLast(), disk, new SimulatedFileSystem(), () -> 0, initNonce);
+  }
+
+  private static ClusterMap prepareMap(
+      FoundingProtocol protocol, ClusterMap map, List<Integer> nodeIds) {
+    PrepareInitRequest request =
+        PrepareInitRequest.newBuilder()
+            .setRestoredClusterId(map.getClusterId())
+            .addAllNodes(nodeIds)
+            .build();
+    return map.toBuilder().addInitNonces(protocol.prepareInit(request)).build();
   }
 
   @Test
