@@ -35,6 +35,8 @@ public record CsvTable(
   private static final Pattern SQL_CLIENT_LINE =
       Pattern.compile("-{3,}|\\(\\d+ rows?( affected)?\\)");
   private static final Pattern LINE_NUMBER = Pattern.compile("(?<=line )\\d+");
+  private static final String UNQUOTED_ADVICE =
+      "add --quoting escaped for a text dump of PostgreSQL or MySQL, or else --quoting none";
 
   /** The file is invalid with doubled quotes, and has a backslash before a quote. */
   public static final class BackslashQuoteException extends RuntimeException {
@@ -68,10 +70,16 @@ public record CsvTable(
     long lineOffset = chunk.firstLine() - 1;
     List<Row> rows = new ArrayList<>();
     if (dialect.quoting() == CsvDialect.Quoting.ESCAPED) {
-      EscapedFields.splitRecords(
-          chunk.text(),
-          dialect.delimiter(),
-          (lineIndex, fields) -> addRow(chunk.firstLine() + lineIndex, fields, rows));
+      int mismatchIndex =
+          EscapedFields.splitRecords(
+              chunk.text(),
+              dialect.delimiter(),
+              (lineIndex, fields) -> addRow(chunk.firstLine() + lineIndex, fields, rows));
+      if (mismatchIndex >= 0) {
+        throw file.createError(
+            chunk.firstLine() + mismatchIndex,
+            "lines end with both LF and CR LF, so a line break may be part of a value; write each one in a value as \\n or \\r, and end all lines alike");
+      }
       return rows;
     }
     if (dialect.quoting() == CsvDialect.Quoting.NONE || chunk.text().indexOf('"') < 0) {
@@ -97,7 +105,8 @@ public record CsvTable(
               + LINE_NUMBER
                   .matcher(String.valueOf(Throwables.getRootCause(e).getMessage()))
                   .replaceAll(number -> Long.toString(lineOffset + Long.parseLong(number.group())))
-              + "; if quotes are ordinary text in this file, add --quoting none");
+              + "; if quotes are ordinary text in this file, "
+              + UNQUOTED_ADVICE);
     }
     return rows;
   }
@@ -109,7 +118,9 @@ public record CsvTable(
             line,
             "the quote that opens field "
                 + (index + 1)
-                + " encloses lines that look like rows; add --quoting none if they are rows, or --quoting doubled if they are one field");
+                + " encloses lines that look like rows; if they are rows, "
+                + UNQUOTED_ADVICE
+                + "; if they are one field, add --quoting doubled");
       }
     }
   }

@@ -8,7 +8,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * dump writes, as in {@code C:\Windows}, shows that all are text.
  */
 final class DumpEscapeCheck {
-  private static final String ESCAPED_CHARACTERS = "\\0bfnrtvZ\n";
+  private static final String ESCAPED_CHARACTERS = "\\0bfnrtvZ'\r\n";
 
   private final CsvTable table;
   private final AtomicLong firstEscapeLine = new AtomicLong(Long.MAX_VALUE);

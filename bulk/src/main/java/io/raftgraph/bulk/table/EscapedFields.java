@@ -15,36 +15,52 @@ final class EscapedFields {
 
   /**
    * Passes each record of {@code text} to {@code consumer}. The null {@code \N} is an empty field.
+   *
+   * @return the index of the first line that ends a record with another terminator than the first
+   *     record has, or -1
    */
-  static void splitRecords(String text, char delimiter, UnquotedFields.LineConsumer consumer) {
+  static int splitRecords(String text, char delimiter, UnquotedFields.LineConsumer consumer) {
+    boolean isFirstTerminatorCrLf = false;
     List<String> fields = new ArrayList<>();
     int firstLineIndex = 0;
     int lineIndex = 0;
     for (int start = 0, offset = 0; offset <= text.length(); offset++) {
       char character = offset == text.length() ? '\n' : text.charAt(offset);
       if (character == '\\' && offset + 1 < text.length()) {
-        offset++;
+        offset += text.startsWith("\r\n", offset + 1) ? 2 : 1;
         lineIndex += text.charAt(offset) == '\n' ? 1 : 0;
       } else if (character == delimiter || character == '\n') {
         boolean hasReturn = character == '\n' && offset > start && text.charAt(offset - 1) == '\r';
         fields.add(decodeField(text.substring(start, hasReturn ? offset - 1 : offset)));
         start = offset + 1;
         if (character == '\n') {
+          if (firstLineIndex == 0) {
+            isFirstTerminatorCrLf = hasReturn;
+          } else if (offset < text.length() && hasReturn != isFirstTerminatorCrLf) {
+            return lineIndex;
+          }
           consumer.acceptLine(firstLineIndex, fields);
           fields = new ArrayList<>();
           firstLineIndex = ++lineIndex;
         }
       }
     }
+    return -1;
   }
 
   /** Returns the offset after the last line feed of {@code text} that is not escaped, or 0. */
   static int findLastRecordEnd(String text) {
     int offset = text.lastIndexOf('\n');
-    while (offset >= 0 && CsvDialect.countPrecedingBackslashes(text, offset) % 2 == 1) {
+    while (offset >= 0 && isEscapedLineFeed(text, offset)) {
       offset = text.lastIndexOf('\n', offset - 1);
     }
     return offset + 1;
+  }
+
+  /** MySQL escapes only the first character of the line terminator CR LF. */
+  private static boolean isEscapedLineFeed(String text, int offset) {
+    int terminatorOffset = text.startsWith("\r", offset - 1) ? offset - 1 : offset;
+    return CsvDialect.countPrecedingBackslashes(text, terminatorOffset) % 2 == 1;
   }
 
   /** PostgreSQL ends a dump with {@code \.}. */

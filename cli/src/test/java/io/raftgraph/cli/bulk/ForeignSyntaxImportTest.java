@@ -49,6 +49,29 @@ class ForeignSyntaxImportTest {
   }
 
   @Test
+  void escapedCrLfEndsNeitherARecordNorAChunk() throws IOException {
+    String dump = "id\tnote\r\n" + ("a\t" + "line\\\r\n".repeat(100) + "end\\\\\r\n").repeat(900);
+
+    assertThat(runImport("--quoting escaped " + VERTEX_OPTIONS, dump).getVertexProperties())
+        .hasSize(900)
+        .containsOnly(Map.of("note", "line\r\n".repeat(100) + "end\\"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\"Big\" shop", "\"Big\r\nc\t24\"", "O\\'Neil", "one\\\r\ntwo"})
+  void refusalOfATextDumpNamesEscapedQuoting(String field) throws IOException {
+    runImport(VERTEX_OPTIONS, "id\tnote\r\na\t" + field + "\r\nb\tCORP\\\\ann\r\n")
+        .assertRefusal("add --quoting escaped");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a\tone\ntwo\r\n", "a\tone\r\nb\ttwo\n"})
+  void textDumpWithTwoKindsOfLineEndIsRefused(String rows) throws IOException {
+    runImport("--quoting escaped " + VERTEX_OPTIONS, "id\tnote\n" + rows)
+        .assertRefusal(":3: ", "both LF and CR LF");
+  }
+
+  @Test
   void backslashThatNoDumpWritesShowsThatBackslashesAreText() throws IOException {
     assertThat(
             runImport(VERTEX_OPTIONS, "id,path\na,C:\\temp\nb,C:\\Windows\nc,\\N\n")
