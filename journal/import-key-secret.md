@@ -25,12 +25,13 @@ A writer can fetch a secret that is derived from the cluster's. It could confirm
 |---|---|---|
 | Only own keys of the batch | Derives every key | One scan on the servers |
 | Keys of 16 bytes, as all unsalted ones are | Keeps each unsalted key that is stored | Also one `get` per row |
-| Keys of the batch with another secret's tag | Assigns each such edge to one row with its timestamp and properties. A further row between the same vertices is refused while such an edge is left over | Two scans, three more passes, and the edges of each source once |
-| Any edge, with `--batch legacy` | The same, and assigns the keys of 0.1.0 by their hash. It refuses a row that equals a left-over edge, which `--equal-values` may have matched | The same |
+| Keys of the batch with another secret's tag | Assigns each such edge to one row with its timestamp and properties. A further row between the same vertices is refused while such an edge is left over, and so is a matched row with ignored columns | Two scans, three more passes, and the edges of each source once |
+| Any edge, below feature level 2 | Cannot search by key on the servers, so it looks for such keys among the edges of each source, and continues as above if it finds one | One more pass, and the edges of each source once |
+| Any edge, with `--batch legacy` | The same as for another secret's tag, and assigns the keys of 0.1.0 by their hash. It refuses a row that equals a left-over edge, which `--equal-values` may have matched | The same |
 
 From feature level 2, the server refuses a keyless import that does not use the secret, because it would double salted rows.
 
 ## What remains
 
-Keys that were stored without the secret still confirm a guess. A cluster below level 2 does not search for salted keys, so it doubles a repeated batch that
-an export from level 2 has brought.
+Keys that were stored without the secret still confirm a guess. A copy takes a row for a stored one if only their spelling differs, such as `12.50` and `12.5`,
+or if the row lacks a column that the first import ignored.

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 record StoredKeyMatcher(
     List<TableSource> tables, DerivedKeys keys, StoredGraph graph, @Nullable String batch) {
-  private record EdgeRow(ConvertedRow.Accepted row, PutEdge edge) {}
+  private record EdgeRow(TableSource table, ConvertedRow.Accepted row, PutEdge edge) {}
 
   void resolveKeys(Set<String> labels) throws IOException {
     if (labels.isEmpty()) {
@@ -39,7 +39,8 @@ record StoredKeyMatcher(
                     format.hasSecret()
                         && search.hasEdges(label, format.selectForeignOrUnsaltedKeys()))
             .toList();
-    if ((isLegacyBatch() && labels.stream().anyMatch(search::hasEdges))
+    // Without a secret, the cluster is below feature level 2 and cannot search for foreign keys.
+    if (((isLegacyBatch() || !format.hasSecret()) && labels.stream().anyMatch(search::hasEdges))
         || oldLabels.stream()
             .anyMatch(label -> search.hasEdges(label, format.selectForeignKeys()))) {
       matchStoredEdges(format);
@@ -75,6 +76,10 @@ record StoredKeyMatcher(
           rows ->
               graph.readOutEdges(
                   rows.stream().map(EdgeRow::edge).filter(index::addSource), index::addEdge));
+      if (!format.hasSecret() && !isLegacyBatch() && !index.hasForeignEdges()) {
+        keys.applyFormat(format);
+        return;
+      }
       index.buildTable();
       forEachChunk(
           rows ->
@@ -82,6 +87,11 @@ record StoredKeyMatcher(
                   row -> {
                     String storedKey = index.assignKey(row.edge);
                     if (storedKey != null) {
+                      if (format.isForeign(storedKey) && row.table.hasIgnoredColumns()) {
+                        throw createRefusal(
+                            row,
+                            "another cluster imported an edge of this batch with the same values, which may be this row or one that differs in an ignored column");
+                      }
                       keys.addStoredKey(row.edge.getKey(), storedKey);
                     }
                   }));
@@ -104,7 +114,11 @@ record StoredKeyMatcher(
     } else {
       return;
     }
-    throw row.row
+    throw createRefusal(row, problem);
+  }
+
+  private static RuntimeException createRefusal(EdgeRow row, String problem) {
+    return row.row
         .file()
         .createError(
             row.row.line(),
@@ -123,7 +137,7 @@ record StoredKeyMatcher(
                   rows.stream()
                       .filter(ConvertedRow.Accepted.class::isInstance)
                       .map(ConvertedRow.Accepted.class::cast)
-                      .map(row -> new EdgeRow(row, row.decodeMutation().getPutEdge()))
+                      .map(row -> new EdgeRow(table, row, row.decodeMutation().getPutEdge()))
                       .toList()));
     }
   }

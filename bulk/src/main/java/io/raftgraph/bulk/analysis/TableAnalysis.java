@@ -186,7 +186,18 @@ final class TableAnalysis {
             rowCount,
             lastIndex,
             options.usesEmptyKey() ? null : rowHasher,
+            hasIgnoredColumns(),
             identities));
+  }
+
+  private boolean hasIgnoredColumns() {
+    BitSet storedColumns = new BitSet();
+    layout.identityColumns().forEach(column -> storedColumns.set(column.index()));
+    properties.forEach(column -> storedColumns.set(column.index()));
+    if (timestamp != null) {
+      storedColumns.set(timestamp.index());
+    }
+    return storedColumns.cardinality() < layout.table().headers().size();
   }
 
   private List<VertexId> readSampledEndpoints() {

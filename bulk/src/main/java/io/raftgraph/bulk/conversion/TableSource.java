@@ -34,12 +34,14 @@ public final class TableSource implements ImportSource {
    * The rows of a table. The id of a row is {@code firstId} plus its index.
    *
    * @param hasher null if edges without a key column have the empty key
+   * @param hasIgnoredColumns whether the hash covers a column that is not stored
    */
   public record Rows(
       long firstId,
       long count,
       long lastWellFormedIndex,
       @Nullable ToLongFunction<Row> hasher,
+      boolean hasIgnoredColumns,
       IdentityCheck identities) {}
 
   private final TableLayout layout;
@@ -146,6 +148,10 @@ public final class TableSource implements ImportSource {
     return rows.hasher != null
         && layout.element() instanceof TableLayout.EdgeMapping edge
         && edge.key() == null;
+  }
+
+  public boolean hasIgnoredColumns() {
+    return rows.hasIgnoredColumns;
   }
 
   public boolean lacksTimestamps() {

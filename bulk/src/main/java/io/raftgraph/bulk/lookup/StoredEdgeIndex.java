@@ -39,6 +39,8 @@ public final class StoredEdgeIndex implements Closeable {
   /** The keys of each group of interchangeable edges, by its hash and their ordinal. */
   private final MappedMultimap keys = new MappedMultimap();
 
+  private boolean hasForeignEdges;
+
   public StoredEdgeIndex(KeyFormat format) throws IOException {
     this.format = format;
   }
@@ -63,6 +65,7 @@ public final class StoredEdgeIndex implements Closeable {
     counts.getAndAdd(hashKey(edge, key), 1);
     KeyFormat.Parts parts = KeyFormat.parseUnsaltedKey(key);
     if (format.isForeign(key)) {
+      hasForeignEdges = true;
       counts.getAndAdd(startHash(Kind.FOREIGN, edge).getAsLong(), 1);
       addToGroup(hashValues(Kind.FOREIGN_VALUES, edge), key);
     } else if (!KeyFormat.isSalted(key)) {
@@ -76,6 +79,10 @@ public final class StoredEdgeIndex implements Closeable {
   /** Follows the last {@link #addEdge}. */
   public void buildTable() throws IOException {
     keys.buildTable();
+  }
+
+  public boolean hasForeignEdges() {
+    return hasForeignEdges;
   }
 
   public boolean containsKey(PutEdge row, String key) {

@@ -270,6 +270,10 @@ class BatchImportIT {
   void copyOfTheClusterStillNeedsABatchAndHasTheSameKeys() throws IOException {
     Path file = Files.writeString(directory.resolve("copied.csv"), MORNING);
     runImport(cluster, "copied", file).requireSuccess();
+    Path terminals = directory.resolve("terminals.csv");
+    String[] ignoreOptions = {"--batch=monday", "--ignore=terminal"};
+    Files.writeString(terminals, "from,to,terminal\nann,bob,t1\n");
+    runImport(cluster, "swiped", terminals, ignoreOptions).requireSuccess();
     String backup = "--dir=" + directory.resolve("backup");
     String export = directory.resolve("export.jsonl").toString();
     cluster.runCommand("backup", backup).requireSuccess();
@@ -297,6 +301,13 @@ class BatchImportIT {
             Files.writeString(directory.resolve("edited.csv"), "from,to,fare\nann,bob,7.70\n");
         assertThat(runImport(copy, "copied", edited, "--batch=default").errorOutput())
             .contains("another cluster imported");
+
+        Files.writeString(terminals, "from,to,terminal\nann,bob,t2\n");
+        assertThat(runImport(copy, "swiped", terminals, ignoreOptions).errorOutput())
+            .contains("terminals.csv:2: ", "ignored column", "Nothing was written");
+        Files.writeString(terminals, "from,to,terminal\nann,eve,t2\n");
+        assertThat(runImport(copy, "swiped", terminals, ignoreOptions).requireSuccess().output())
+            .contains("1 created");
       }
     }
   }

@@ -97,6 +97,7 @@ class ReleasedDataIT {
           }
           if (expected.has("edge_import")) {
             checkKeylessImportResumes();
+            checkCopiedBatchIsNotDoubled();
           }
         });
   }
@@ -343,6 +344,30 @@ class ReleasedDataIT {
         """;
     assertThat(callMethod("traverse", request).get("edges"))
         .hasSize(interrupted.get("row_count").asInt());
+  }
+
+  /** The key is one of the default batch, as in an export of a cluster at feature level 2. */
+  private void checkCopiedBatchIsNotDoubled() throws IOException {
+    callMethod(
+        "write",
+        """
+        {"mutations": [{"put_edge": {"source": {"label": "payer", "key": "ann"}, "label": "copied",
+          "target": {"label": "payer", "key": "bob"}, "key": "~AAAAcopySXsIfluebYAAAAAA",
+          "timestamp_ms": 0}}]}
+        """);
+    Path file = Files.writeString(directory.resolve("copied.csv"), "from,to\nann,bob\nann,eve\n");
+
+    CommandResult result =
+        runCommand(
+            "import",
+            "--edges=" + file,
+            "--label=copied",
+            "--source=payer:from",
+            "--target=payer:to",
+            "--batch=default",
+            "--progress-file=" + file + ".progress");
+
+    assertThat(result.output()).contains("1 created, 0 updated, 1 unchanged");
   }
 
   /** The progress file is valid only for the recorded path and modification time of the input. */
