@@ -3,6 +3,7 @@ package io.raftgraph.kafka;
 import static io.raftgraph.kafka.RecordSequencer.HEARTBEAT_INTERVAL_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.raftgraph.protocol.ResumeToken;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,10 +30,11 @@ class RecordSequencerTest {
 
   @Test
   void firstTokenThatIsNotStoredIsPublishedAtOnce() {
+    String firstToken = new ResumeToken(1, 2, 0, 0, 0).encode();
     sequencer.addPosition(0, "advanced", 0);
-    sequencer.addPosition(2, "first", 0);
+    sequencer.addPosition(2, firstToken, 0);
 
-    assertThat(removeTokens()).containsExactly("advanced", "first");
+    assertThat(removeTokens()).containsExactly("advanced", firstToken);
   }
 
   @Test
