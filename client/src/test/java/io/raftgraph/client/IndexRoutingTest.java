@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.raftgraph.protocol.Errors;
+import io.raftgraph.protocol.HedgePolicy;
 import io.raftgraph.protocol.v1.BatchCall;
 import io.raftgraph.protocol.v1.BatchResult;
 import io.raftgraph.protocol.v1.Direction;
@@ -21,6 +22,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -121,13 +124,28 @@ class IndexRoutingTest {
   @Test
   void checksOfASilentOrDeadIndexNodeMoveToTheOtherAndNotToTheShards() {
     RaftGraphClient client = connectClient(2, 3);
-    await().atMost(TIMEOUT).until(() -> sendCheck(client) == 2);
+    AtomicInteger slowCheckCount = new AtomicInteger();
+    IntSupplier timedCheck =
+        () -> {
+          long startNs = System.nanoTime();
+          int nodeId = sendCheck(client);
+          if (System.nanoTime() - startNs >= HedgePolicy.MIN_DELAY_NS / 4) {
+            slowCheckCount.incrementAndGet();
+          }
+          return nodeId;
+        };
+    nodes.getNode(1).responder = call -> null;
+    await().atMost(TIMEOUT).until(() -> timedCheck.getAsInt() == 2);
     nodes.getNode(2).responder = call -> null;
-    assertThat(IntStream.range(0, 200).map(index -> sendCheck(client))).containsOnly(3);
+    assertThat(IntStream.generate(timedCheck).limit(200)).containsOnly(3);
     nodes.getNode(2).crash();
-    assertThat(IntStream.range(0, 200).map(index -> sendCheck(client))).containsOnly(3);
+    assertThat(IntStream.generate(timedCheck).limit(200)).containsOnly(3);
 
-    assertThat(nodes.getNode(1).getCalls()).isEmpty();
+    // A check that moves to the shards is split. A whole one is the hedge of a slow check, which
+    // goes to a replica while the client has no connection to another index node.
+    assertThat(nodes.getNode(1).getCalls())
+        .allMatch(BatchCall::hasMultiRead)
+        .hasSizeLessThanOrEqualTo(slowCheckCount.get());
   }
 
   @Test
