@@ -134,10 +134,13 @@ class IndexRoutingTest {
           }
           return nodeId;
         };
-    nodes.getNode(1).responder = call -> null;
+    await().atMost(TIMEOUT).until(() -> timedCheck.getAsInt() == 3);
     await().atMost(TIMEOUT).until(() -> timedCheck.getAsInt() == 2);
+    int replicaCallCount = nodes.getNode(1).getCalls().size();
     nodes.getNode(2).responder = call -> null;
     assertThat(IntStream.generate(timedCheck).limit(200)).containsOnly(3);
+    assertThat(nodes.getNode(1).getCalls()).hasSize(replicaCallCount);
+    nodes.getNode(1).responder = call -> null;
     nodes.getNode(2).crash();
     assertThat(IntStream.generate(timedCheck).limit(200)).containsOnly(3);
 
