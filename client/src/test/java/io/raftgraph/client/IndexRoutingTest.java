@@ -3,6 +3,8 @@ package io.raftgraph.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.grpc.ManagedChannel;
+import io.grpc.ManagedChannelBuilder;
 import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.HedgePolicy;
 import io.raftgraph.protocol.v1.BatchCall;
@@ -20,11 +22,16 @@ import io.raftgraph.protocol.v1.TraversalIndexSchema;
 import io.raftgraph.protocol.v1.TraverseRequest;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -54,26 +61,29 @@ class IndexRoutingTest {
   @Test
   void coveredCheckIsOneRequestToAnIndexNode() {
     RaftGraphClient client = connectClient(3);
-    MultiReadResponse response = client.multiRead(CHECK);
+    // Until node 3 is connected, a hedge on a replica may answer, or the node may count as failed.
+    await().atMost(TIMEOUT).until(() -> sendCheck(client) == 3);
+    MultiReadResponse response = client.multiRead(createCheck("marker", "transfer", "used"));
 
     assertThat(response.getResultsList())
         .extracting(result -> result.getTraverse().getNextPageToken())
-        .containsExactly("paid", "transfer", "used");
-    BatchCall call = nodes.getNode(3).getCalls().get(0);
-    assertThat(call.getMultiRead().getReadsList())
+        .containsExactly("marker", "transfer", "used");
+    await().atMost(TIMEOUT).until(() -> hasReceivedLabel(3, "marker"));
+    assertThat(filterByLabel(nodes.getNode(3).getCalls(), "marker"))
+        .flatMap(call -> call.getMultiRead().getReadsList())
         .hasSize(3)
         .allMatch(read -> read.getTraverse().getTimeoutMs() > 0);
-    assertThat(nodes.getCalls()).allMatch(BatchCall::hasMultiRead);
+    assertThat(filterByLabel(nodes.getCalls(), "marker")).allMatch(BatchCall::hasMultiRead);
   }
 
   @Test
   void checkIsSplitWithoutAnIndexOrWithMostlyUncoveredReads() {
-    nodes.connectClient(builder -> builder).multiRead(CHECK);
+    nodes.connectClient(builder -> builder).multiRead(createCheck("paid", "transfer", "transfer"));
     connectClient(3).multiRead(createCheck("paid", "owns", "used"));
+    // A hedge may answer before node 3 is connected.
+    await().atMost(TIMEOUT).until(() -> hasReceivedLabel(3, "used"));
 
     assertThat(nodes.getCalls()).noneMatch(BatchCall::hasMultiRead);
-    assertThat(nodes.getNode(3).getCalls())
-        .anyMatch(call -> call.getTraverse().getSteps(0).getLabels(0).equals("used"));
   }
 
   @Test
@@ -187,17 +197,66 @@ class IndexRoutingTest {
     await().atMost(TIMEOUT).until(() -> sendCheck(client) == 1);
   }
 
+  /** Runs in virtual time, because a new node rightly gets reads once the other one is slow. */
   @Test
   void newIndexNodeFirstGetsOnlyCopies() {
+    Topology oldTopology = connectClient(2).getTopology();
+    Topology newTopology = connectClient(2, 3).getTopology();
+    ManagedChannel channel = ManagedChannelBuilder.forTarget(newTopology.getAddress(1)).build();
+    try {
+      TopologyTracker tracker = new TopologyTracker(null, null, List.of(), 0);
+      HedgePolicy policy = new HedgePolicy();
+      Map<Integer, NodeConnection> connections =
+          newTopology.getNodes().stream()
+              .map(node -> new NodeConnection(node, null, channel, null, tracker, policy))
+              .collect(Collectors.toMap(connection -> connection.nodeId, connection -> connection));
+      IndexRouter router = new IndexRouter(null);
+      router.updateTopology(oldTopology, connections, -IndexReadiness.WARM_UP_MS);
+      router.updateTopology(newTopology, connections, 0);
+      PendingCall read =
+          new PendingCall(
+              CallType.TRAVERSE, 0, CHECK.getReads(2).getTraverse().toByteArray(), 1000, null);
+
+      List<NodeConnection> probed = new ArrayList<>();
+      for (long nowMs = 0; nowMs < 3000; nowMs++) {
+        assertThat(router.selectConnection(read, nowMs)).isSameAs(connections.get(2));
+        probed.add(router.selectProbedConnection(connections.get(2), nowMs));
+      }
+      assertThat(probed)
+          .filteredOn(Objects::nonNull)
+          .hasSizeGreaterThanOrEqualTo(10)
+          .containsOnly(connections.get(3));
+      assertThat(
+              LongStream.range(0, 1000)
+                  .mapToObj(timeMs -> router.selectConnection(read, 9000 + timeMs)))
+          .contains(connections.get(3));
+    } finally {
+      channel.shutdownNow();
+    }
+  }
+
+  @Test
+  void failedCopyOnANewIndexNodeDoesNotFailItsCheck() {
     RaftGraphClient client = connectClient(2);
+    await().atMost(TIMEOUT).until(() -> sendCheck(client) == 2);
     nodes.getNode(3).responder = call -> FakeNode.createFailure(ErrorCode.INTERNAL);
     nodes.setIndexNodes(DECLARATION, 2, 3);
 
-    // A read that node 3 had to answer would fail.
+    List<String> answeredLabels = new ArrayList<>();
+    AtomicInteger checkCount = new AtomicInteger();
     await()
         .atMost(TIMEOUT)
         .pollInterval(Duration.ofMillis(5))
-        .until(() -> sendCheck(client) > 0 && nodes.getNode(3).getCalls().size() >= 10);
+        .until(
+            () -> {
+              String label = "check" + checkCount.incrementAndGet();
+              MultiReadResponse response = client.multiRead(createCheck(label, "transfer", "used"));
+              if (response.getResultsList().stream().allMatch(ReadResult::hasTraverse)) {
+                answeredLabels.add(label);
+              }
+              return answeredLabels.stream().filter(name -> hasReceivedLabel(3, name)).count()
+                  >= 10;
+            });
   }
 
   @Test
@@ -224,6 +283,24 @@ class IndexRoutingTest {
   private RaftGraphClient connectClient(Integer... indexNodeIds) {
     nodes.setIndexNodes(DECLARATION, indexNodeIds);
     return nodes.connectClient(builder -> builder);
+  }
+
+  private boolean hasReceivedLabel(int nodeId, String label) {
+    return !filterByLabel(nodes.getNode(nodeId).getCalls(), label).isEmpty();
+  }
+
+  /** Returns the calls whose first read follows {@code label}. */
+  private static List<BatchCall> filterByLabel(List<BatchCall> calls, String label) {
+    return calls.stream()
+        .filter(
+            call ->
+                (call.hasMultiRead()
+                        ? call.getMultiRead().getReads(0).getTraverse()
+                        : call.getTraverse())
+                    .getSteps(0)
+                    .getLabels(0)
+                    .equals(label))
+        .toList();
   }
 
   /** Returns the id of the node that answered the last read. */

@@ -125,7 +125,7 @@ class BadDiskIT {
         new RepairFixture(directory, "checkpoint.log.size=256KiB", "scrub.interval=1h")) {
       fixture.writeVertices(140);
       int leader = fixture.cluster.awaitPreferredLeader(0);
-      fixture.awaitCounter(leader, "checkpoints");
+      fixture.installCheckpoint();
       waitUntil(
           "a read finds the truncation",
           () -> {
@@ -146,11 +146,10 @@ class BadDiskIT {
 
   @Test
   void flippedBitInEachFileTypeIsRepairedFromPeers() throws IOException {
-    try (RepairFixture fixture =
-        new RepairFixture(directory, "checkpoint.log.size=512KiB", "scrub.interval=100ms")) {
+    try (RepairFixture fixture = new RepairFixture(directory, "scrub.interval=100ms")) {
       TestCluster cluster = fixture.cluster;
       fixture.writeVertices(260);
-      List.of(1, 2, 3).forEach(nodeId -> fixture.awaitCounter(nodeId, "checkpoints"));
+      fixture.installCheckpoint();
 
       Path segment = fixture.listFiles(1, "shards/0", ".segment").getFirst();
       byte[] content = Files.readAllBytes(segment);
@@ -180,7 +179,7 @@ class BadDiskIT {
 
   @Test
   void flippedBitInAMappedSnapshotReachesNoAnswer() throws IOException {
-    try (RepairFixture fixture = new RepairFixture(directory, "checkpoint.log.size=256KiB")) {
+    try (RepairFixture fixture = new RepairFixture(directory)) {
       TestCluster cluster = fixture.cluster;
       RaftGraphClient client = cluster.getClient();
       String value = "the value that a flipped bit would change";
@@ -189,13 +188,8 @@ class BadDiskIT {
       // The damage is found by a read, by a leader's merge of properties, and by a follower's
       // apply.
       for (int nodeId : List.of(1, 2, 3)) {
-        double checkpointCount = fixture.getCounter(nodeId, "checkpoints");
-        waitUntil(
-            "a checkpoint is installed",
-            () -> {
-              fixture.writeVertices(8);
-              return fixture.getCounter(nodeId, "checkpoints") > checkpointCount;
-            });
+        fixture.writeVertices(96);
+        fixture.installCheckpoint();
         cluster
             .runCommand("admin", "transfer-leader", "--shard=0", "--node=" + Math.min(nodeId, 2))
             .requireSuccess();
@@ -251,7 +245,7 @@ class BadDiskIT {
     try (RepairFixture fixture = new RepairFixture(directory, "checkpoint.log.size=128KiB")) {
       TestCluster cluster = fixture.cluster;
       fixture.writeVertices(80);
-      fixture.awaitCounter(2, "checkpoints");
+      fixture.installCheckpoint();
       fixture.assertAllReplicasHoldAllWrites();
       cluster.killNodes(2);
       for (Path segment : fixture.listFiles(2, "shards/0", ".segment")) {

@@ -6,8 +6,11 @@ import static org.awaitility.Awaitility.await;
 import io.raftgraph.cli.cluster.ClusterReadiness;
 import io.raftgraph.client.Elements;
 import io.raftgraph.client.Mutations;
+import io.raftgraph.protocol.v1.ArchiveServiceGrpc;
+import io.raftgraph.protocol.v1.ArchiveSource;
 import io.raftgraph.protocol.v1.MaintenanceServiceGrpc;
 import io.raftgraph.protocol.v1.Mutation;
+import io.raftgraph.protocol.v1.OfferArchiveSnapshotRequest;
 import io.raftgraph.protocol.v1.ReplicaDigest;
 import io.raftgraph.protocol.v1.ReplicaStatus;
 import io.raftgraph.protocol.v1.VerifyReplicasRequest;
@@ -92,6 +95,43 @@ final class RepairFixture implements AutoCloseable {
 
   void awaitCounter(int nodeId, String name) {
     waitUntil(name + " is positive", () -> getCounter(nodeId, name) > 0);
+  }
+
+  /**
+   * Waits until the snapshot of every replica has all earlier writes. A counter of checkpoints
+   * cannot show that, because a new cluster first writes one of each empty group.
+   *
+   * <p>If the log is shorter than {@code checkpoint.log.size}, no other checkpoint follows.
+   */
+  void installCheckpoint() {
+    long index =
+        await()
+            .atMost(TestCluster.TIMEOUT)
+            .ignoreExceptions()
+            .until(() -> cluster.getClient().getStatus().getShards(0), ClusterReadiness::isComplete)
+            .getReplicasList()
+            .stream()
+            .mapToLong(ReplicaStatus::getAppliedIndex)
+            .max()
+            .orElseThrow();
+    OfferArchiveSnapshotRequest request =
+        OfferArchiveSnapshotRequest.newBuilder()
+            .setSource(
+                ArchiveSource.newBuilder()
+                    .setClusterId(
+                        cluster.getClient().getTopology().routing().getClusterMap().getClusterId()))
+            .setMinIndex(index)
+            .setStartsCheckpoint(true)
+            .build();
+    waitUntil(
+        "each snapshot includes entry " + index,
+        () -> {
+          if (IntStream.of(1, 2, 3).allMatch(id -> getReplica(id).getSnapshotIndex() >= index)) {
+            return true;
+          }
+          cluster.getClient().call(ArchiveServiceGrpc.getOfferArchiveSnapshotMethod(), request);
+          return false;
+        });
   }
 
   ReplicaStatus getReplica(int nodeId) {

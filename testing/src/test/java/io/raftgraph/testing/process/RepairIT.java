@@ -51,8 +51,7 @@ class RepairIT {
     try (RepairFixture fixture =
         new RepairFixture(directory, "checkpoint.log.size=256KiB", "repair.compression=all")) {
       fixture.writeVertices(300);
-      fixture.awaitCounter(1, "checkpoints");
-      fixture.awaitCounter(2, "checkpoints");
+      fixture.installCheckpoint();
       fixture.cluster.killNodes(3);
       fixture.cluster.getDisk(3).wipe();
       fixture.writeVertices(20);

@@ -19,6 +19,7 @@ import io.raftgraph.client.stream.ConsumerBuilder;
 import io.raftgraph.client.stream.StartPosition;
 import io.raftgraph.protocol.v1.ChangeStreamsGrpc;
 import io.raftgraph.protocol.v1.Mutation;
+import io.raftgraph.protocol.v1.ReplicaStatus;
 import io.raftgraph.protocol.v1.SnapshotRow;
 import io.raftgraph.protocol.v1.StreamBatch;
 import io.raftgraph.protocol.v1.SubscribeRequest;
@@ -145,7 +146,11 @@ class ConsumerFailoverIT {
             super.onSnapshotRow(shard, row);
           }
         };
-    double checkpointCount = sumCounter(cluster, "raftgraph.checkpoints");
+    long writtenIndex =
+        cluster.getClient().getStatus().getShards(1).getReplicasList().stream()
+            .mapToLong(ReplicaStatus::getAppliedIndex)
+            .max()
+            .orElseThrow();
     ChangeConsumer consumer =
         ChangeConsumer.newBuilder(cluster.getClient())
             .setShards(List.of(1))
@@ -155,8 +160,9 @@ class ConsumerFailoverIT {
     consumer.getStarted().join();
     waitUntilAsserted(
         () ->
-            assertThat(sumCounter(cluster, "raftgraph.checkpoints"))
-                .isGreaterThanOrEqualTo(checkpointCount + 3));
+            assertThat(cluster.getClient().getStatus().getShards(1).getReplicasList())
+                .hasSize(3)
+                .allMatch(replica -> replica.getSnapshotIndex() > writtenIndex));
 
     cluster.getClient().write(Mutations.deleteVertex(vertices.getFirst()));
     cluster.killNodes(1, 2, 3);
