@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +60,8 @@ public final class Budget {
   private long temporaryBytes;
   private long edgesExamined;
   private long verticesScanned;
+  private BooleanSupplier reclaimMemory = () -> false;
+  private boolean isReclaiming;
   private volatile boolean cancelled;
 
   /**
@@ -183,6 +186,14 @@ public final class Budget {
     return bytes;
   }
 
+  /**
+   * Makes an allocation that would exceed the memory limit call {@code reclaim} until it fits.
+   * {@code reclaim} releases some memory, or returns false. Its own allocations are not checked.
+   */
+  public void setReclaimer(BooleanSupplier reclaim) {
+    reclaimMemory = reclaim;
+  }
+
   public void release(long bytes) {
     retainedBytes -= bytes;
   }
@@ -192,10 +203,32 @@ public final class Budget {
    * product cannot overflow.
    */
   public void checkAllocation(double bytes) {
-    long totalBytes = (long) ((double) (retainedBytes + temporaryBytes) + bytes);
+    if (isReclaiming) {
+      return;
+    }
+    if (getTotalBytes(bytes) > limits.maxMemoryBytes()) {
+      reclaimFor(bytes);
+    }
+    long totalBytes = getTotalBytes(bytes);
     checkLimit(totalBytes, limits.maxMemoryBytes(), "bytes of memory");
     if (totalBytes > reservedBytes) {
       reservedBytes = reserveMemory.applyAsLong(totalBytes);
+    }
+  }
+
+  private long getTotalBytes(double furtherBytes) {
+    return (long) ((double) (retainedBytes + temporaryBytes) + furtherBytes);
+  }
+
+  private void reclaimFor(double bytes) {
+    isReclaiming = true;
+    try {
+      boolean mayReclaim = bytes <= (double) limits.maxMemoryBytes();
+      while (mayReclaim && getTotalBytes(bytes) > limits.maxMemoryBytes()) {
+        mayReclaim = reclaimMemory.getAsBoolean();
+      }
+    } finally {
+      isReclaiming = false;
     }
   }
 

@@ -69,16 +69,19 @@ final class ExpandOperators {
   static RowOperator createEdgeCount(Step.CountEdges count) {
     return RowOperators.createPerBatch(
         (batch, execution, downstream) -> {
-          List<VertexId> vertices =
+          List<Object[]> rows =
               batch.stream()
-                  .map(row -> row.slots()[count.vertexSlot()])
-                  .filter(value -> isLiveVertex(value, execution))
-                  .map(Operations::asVertex)
+                  .map(Row::slots)
+                  .filter(slots -> isLiveVertex(slots[count.vertexSlot()], execution))
                   .toList();
+          List<VertexId> vertices =
+              rows.stream().map(slots -> Operations.asVertex(slots[count.vertexSlot()])).toList();
           long[] counts =
               vertices.isEmpty()
                   ? new long[0]
-                  : execution.getReader().countEdges(vertices, count.direction(), count.labels());
+                  : execution
+                      .getReader()
+                      .countEdges(vertices, rows, count.direction(), count.labels());
           int index = 0;
           for (Row row : batch) {
             row.slots()[count.resultSlot()] =

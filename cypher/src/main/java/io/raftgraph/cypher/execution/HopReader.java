@@ -90,6 +90,13 @@ final class HopReader {
     GraphReader reader = execution.getReader();
     CheckingVisitor checking =
         new CheckingVisitor(origins, checks, neighborChecks, execution, visitor);
+    checking.exposesNeighbors =
+        access.exposesNeighbors()
+            || (direction != Direction.OUT
+                && reader.isWritingStatement()
+                && !reader.prepareInEdgeReads(
+                    origins.stream().map(Origin::vertex).toList(),
+                    origins.stream().map(origin -> origin.row().slots()).toList()));
     // A pushed predicate must hold for the state of the neighbor that the statement then reads.
     checking.checksNeighbor =
         !neighborChecks.isEmpty() && (!pushesLimit || access.rereadsNeighbor());
@@ -142,6 +149,7 @@ final class HopReader {
     private final Execution execution;
     private final GraphReader.EdgeVisitor visitor;
     boolean checksNeighbor;
+    boolean exposesNeighbors;
 
     CheckingVisitor(
         List<Origin> origins,
@@ -204,7 +212,7 @@ final class HopReader {
 
     @Override
     public boolean exposesNeighbors() {
-      return access.exposesNeighbors();
+      return exposesNeighbors;
     }
 
     @Override

@@ -41,6 +41,12 @@ public interface Graph {
   default void finishStatement(boolean hasWrites, Budget budget) {}
 
   /**
+   * Waits until the changes that are saved at the source of one of {@code pairs} are visible at its
+   * target. Labels and keys are ignored.
+   */
+  default void awaitInHalves(Collection<EdgeId> pairs, Budget budget) {}
+
+  /**
    * Throws if a strict schema lacks one of {@code names}. Each statement is checked before it runs,
    * so that a refusal does not depend on what is pushed down.
    */

@@ -1,6 +1,7 @@
 package io.raftgraph.cypher.graph;
 
 import java.util.Set;
+import java.util.TreeSet;
 
 /** The stored properties that a read needs: all, or those in {@code names}. */
 public record PropertySelection(boolean isAll, Set<String> names) {
@@ -13,6 +14,12 @@ public record PropertySelection(boolean isAll, Set<String> names) {
 
   public boolean containsAll(PropertySelection other) {
     return isAll || (!other.isAll && names.containsAll(other.names));
+  }
+
+  public PropertySelection union(PropertySelection other) {
+    Set<String> allNames = new TreeSet<>(names);
+    allNames.addAll(other.names);
+    return isAll || other.isAll ? ALL : new PropertySelection(false, allNames);
   }
 
   public boolean isEmpty() {

@@ -19,6 +19,7 @@ import io.raftgraph.cypher.value.StaticType;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -44,9 +45,14 @@ public final class Planner implements PipelineBuilder.StatementContext {
   private final Set<IndexedProperty> indexes;
   private final Map<Integer, List<Step>> inlineSubqueries = new HashMap<>();
   private final Set<Notification> notifications = new TreeSet<>();
+  private final Set<Term> vertexTargets = new HashSet<>();
+
+  /** The values that projections assign to each slot. Each branch of a union has its own. */
+  private final Map<Integer, Set<Term>> projectedValues = new HashMap<>();
+
   private int stepCount;
+  private boolean hasBatches;
   private boolean readsWholeVertices;
-  private boolean changesVertices;
   private boolean changesEdges;
   private boolean detachesVertices;
 
@@ -72,7 +78,39 @@ public final class Planner implements PipelineBuilder.StatementContext {
         steps,
         planner.inlineSubqueries,
         planner.notifications,
-        new WriteTargets(planner.changesVertices, planner.changesEdges, planner.detachesVertices));
+        planner.createWriteTargets());
+  }
+
+  private WriteTargets createWriteTargets() {
+    return new WriteTargets(
+        !vertexTargets.isEmpty(),
+        changesEdges,
+        detachesVertices,
+        vertexTargets.stream().map(this::listAliases).toList(),
+        hasBatches);
+  }
+
+  /** Returns the slot of {@code term}, if any, and those from which projections have copied it. */
+  private List<Integer> listAliases(Term term) {
+    List<Integer> slots = new ArrayList<>();
+    Set<Term> values = Set.of(term);
+    while (values.size() == 1
+        && values.iterator().next() instanceof Term.Slot slot
+        && !slots.contains(slot.index())) {
+      slots.add(slot.index());
+      values = projectedValues.getOrDefault(slot.index(), Set.of());
+    }
+    return slots;
+  }
+
+  private void addProjectedValues(List<BoundClause.Assignment> assignments) {
+    for (BoundClause.Assignment assignment : assignments) {
+      if (!assignment.value().equals(new Term.Slot(assignment.slot()))) {
+        projectedValues
+            .computeIfAbsent(assignment.slot(), _ -> new HashSet<>())
+            .add(assignment.value());
+      }
+    }
   }
 
   private List<Step> planStatement() {
@@ -130,6 +168,7 @@ public final class Planner implements PipelineBuilder.StatementContext {
       case BoundClause.Call call -> {
         List<Step> steps = planQuery(call.query(), boundSlots, List.of());
         if (call.batchSize() != null) {
+          hasBatches = true;
           pipeline.planSubqueries(call.batchSize(), false);
         }
         boolean returnsRows = !call.query().columns().isEmpty();
@@ -223,7 +262,9 @@ public final class Planner implements PipelineBuilder.StatementContext {
 
   private void addWriteTarget(Term target) {
     StaticType type = target instanceof Term.Slot slot ? getSlotType(slot.index()) : StaticType.ANY;
-    changesVertices |= !type.isAlways(StaticType.EDGE);
+    if (!type.isAlways(StaticType.EDGE)) {
+      vertexTargets.add(target);
+    }
     changesEdges |= !type.isAlways(StaticType.VERTEX);
   }
 
@@ -239,6 +280,7 @@ public final class Planner implements PipelineBuilder.StatementContext {
   private void planProjection(BoundClause.Projection projection, PipelineBuilder pipeline) {
     BoundClause.Grouping grouping = projection.grouping();
     if (grouping != null) {
+      addProjectedValues(grouping.keys());
       pipeline.addAssignments(grouping.keys());
       pipeline.prepare(
           grouping.aggregates().stream()
@@ -247,6 +289,7 @@ public final class Planner implements PipelineBuilder.StatementContext {
       pipeline.add(new Step.Aggregate(grouping));
       grouping.aggregates().forEach(aggregate -> pipeline.getBoundSlots().set(aggregate.slot()));
     }
+    addProjectedValues(projection.assignments());
     pipeline.addAssignments(projection.assignments());
     if (projection.distinctSlots() != null) {
       pipeline.add(new Step.Distinct(projection.distinctSlots()));

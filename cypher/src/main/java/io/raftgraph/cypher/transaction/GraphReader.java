@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -52,7 +53,10 @@ public final class GraphReader {
     /** Announces stored edges, whose source indexes are relative to {@code firstSourceIndex}. */
     default void beginPage(List<Expansion.Match> matches, int firstSourceIndex) {}
 
-    /** Returns false if the statement cannot tell which neighbors the edges lead to. */
+    /**
+     * Returns false if the statement cannot tell which neighbors the edges lead to, and {@link
+     * #prepareInEdgeReads} has succeeded.
+     */
     default boolean exposesNeighbors() {
       return true;
     }
@@ -88,8 +92,8 @@ public final class GraphReader {
     graph = stored.graph();
     incarnations = stored.incarnations();
     budget = stored.budget();
-    cache = new VertexCache(stored, budget, isWriting);
     validator = new ReadValidator(stored, targets, budget);
+    cache = new VertexCache(stored, isWriting, validator::addEvicted);
   }
 
   StoredGraph getStoredGraph() {
@@ -109,7 +113,7 @@ public final class GraphReader {
   }
 
   public boolean isWritingStatement() {
-    return cache.keepsAll();
+    return cache.isWriting();
   }
 
   /** Returns whether a key or a timestamp was read in place of a stored property of that name. */
@@ -311,6 +315,7 @@ public final class GraphReader {
   private Map<String, Object> getStoredProperties(VertexId id) {
     requireNotDeleted(id);
     validator.getVertexReads().useAllProperties();
+    cache.useAllProperties();
     Vertex vertex = findVertex(id);
     return vertex == null ? Map.of() : vertex.properties();
   }
@@ -358,7 +363,6 @@ public final class GraphReader {
   /** Follows the commit of the buffer's {@code mutations}. */
   void finishBatch(List<Mutation> mutations, long[] versions) {
     validator.finishBatch(cache, buffer, mutations, versions);
-    cache.clear();
     lastMissingEdges = Set.of();
   }
 
@@ -439,11 +443,51 @@ public final class GraphReader {
     new ExpansionReader(expansion, visitor, stored, buffer, this::isHidden, null).visitEdges();
   }
 
-  /** Counts each vertex's edges. {@code direction} is not {@code BOTH}. */
-  public long[] countEdges(List<VertexId> vertices, Direction direction, Set<String> labels) {
+  /**
+   * Makes a read of the in edges of each of {@code vertices} as new as the vertices that its row in
+   * {@code rows} may change: it reads those, and then waits for their in halves.
+   *
+   * @return false if a row has yet to bind such a vertex, so that the read must be recorded
+   */
+  public boolean prepareInEdgeReads(List<VertexId> vertices, List<Object[]> rows) {
+    Set<EdgeId> pairs = new LinkedHashSet<>();
+    for (int index = 0; index < rows.size(); index++) {
+      for (List<Integer> slots : targets.vertexSlots()) {
+        VertexId source = findBoundVertex(rows.get(index), slots);
+        if (source == null) {
+          return false;
+        }
+        if (!source.equals(vertices.get(index))) {
+          pairs.add(new EdgeId(source, "", vertices.get(index), ""));
+        }
+      }
+    }
+    if (!pairs.isEmpty()) {
+      prepareEdgeReads(pairs.stream().map(EdgeId::source));
+      graph.awaitInHalves(pairs, budget);
+    }
+    return true;
+  }
+
+  private static @Nullable VertexId findBoundVertex(Object[] row, List<Integer> slots) {
+    for (int slot : slots) {
+      if (row[slot] instanceof VertexId vertex) {
+        return vertex;
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Counts each vertex's edges. {@code direction} is not {@code BOTH}, and {@code rows} has the row
+   * of each vertex.
+   */
+  public long[] countEdges(
+      List<VertexId> vertices, List<Object[]> rows, Direction direction, Set<String> labels) {
     budget.checkDeadline();
+    boolean needsSources = direction == Direction.IN && !prepareInEdgeReads(vertices, rows);
     // A degree does not tell which edges it has counted.
-    if (buffer.isEmpty() && !targets.hasEdges()) {
+    if (buffer.isEmpty() && !targets.hasEdges() && !needsSources) {
       prepareEdgeReads(vertices.stream());
       return graph.countEdges(
           vertices.stream().map(StoredGraph::toStored).toList(), direction, labels, budget);
@@ -459,7 +503,7 @@ public final class GraphReader {
 
           @Override
           public boolean exposesNeighbors() {
-            return false;
+            return needsSources;
           }
         });
     return counts;
@@ -470,7 +514,9 @@ public final class GraphReader {
     if (targets.hasVertices()) {
       List<VertexId> ids = owners.toList();
       prefetchVertices(ids, PropertySelection.ALL);
-      ids.forEach(validator.getVertexReads()::addExpanded);
+      if (targets.hasBatches()) {
+        ids.forEach(validator.getVertexReads()::addExpanded);
+      }
     }
   }
 }

@@ -68,6 +68,13 @@ final class ReadValidator {
     }
   }
 
+  /** Keeps the version of an evicted vertex for the batches, each of which clears the cache. */
+  void addEvicted(VertexId id, @Nullable Vertex stored) {
+    if (targets.hasVertices() && targets.hasBatches()) {
+      getVertexReads().addEvicted(id, stored);
+    }
+  }
+
   /** Records that the statement deletes {@code id}, so that its absence is no conflict. */
   void markDeleted(EdgeId id) {
     readSets.forEach(reads -> reads.edges().getReturnedEdges().markDeleted(id));
@@ -96,12 +103,17 @@ final class ReadValidator {
     }
   }
 
-  /** Follows the commit of a batch, whose {@code mutations} have resulted in {@code versions}. */
+  /**
+   * Follows the commit of a batch, whose {@code mutations} have resulted in {@code versions}, and
+   * clears {@code cache}.
+   */
   void finishBatch(
       VertexCache cache, WriteBuffer buffer, List<Mutation> mutations, long[] versions) {
     if (keepsBatchReads) {
       addForgottenVertices(cache);
-    } else {
+    }
+    cache.clear();
+    if (!keepsBatchReads) {
       getVertexReads().releaseMemory();
       getEdgeReads().releaseMemory();
       readSets.removeLast();

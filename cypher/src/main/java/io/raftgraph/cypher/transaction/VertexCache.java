@@ -12,14 +12,16 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The stored vertices that one statement has read. A statement that writes keeps them all, so that
- * the version that it expects is the one whose properties it used.
+ * The stored vertices that one statement has read, so that it sees each in one state. A statement
+ * that only reads keeps a quarter of its memory limit in them. One that writes evicts only at that
+ * limit, and expects the version of the first read. {@link EvictedVertices} checks a second read.
  */
 final class VertexCache {
   private static final int ENTRY_BYTES = 96;
@@ -32,18 +34,37 @@ final class VertexCache {
 
   private final StoredGraph graph;
   private final Budget budget;
-  private final long capacityBytes;
+  private final boolean isWriting;
+  private final long minCapacityBytes;
+  private final EvictedVertices evicted;
+  private final BiConsumer<VertexId, @Nullable Vertex> onEvicted;
   private final LinkedHashMap<VertexId, Entry> entries = new LinkedHashMap<>(16, 0.75f, true);
   private long sizeBytes;
 
-  VertexCache(StoredGraph graph, Budget budget, boolean keepsAll) {
+  /** {@code onEvicted} receives each evicted vertex, with null if it does not exist. */
+  VertexCache(
+      StoredGraph graph, boolean isWriting, BiConsumer<VertexId, @Nullable Vertex> onEvicted) {
     this.graph = graph;
-    this.budget = budget;
-    capacityBytes = keepsAll ? Long.MAX_VALUE : budget.getLimits().maxMemoryBytes() / 4;
+    this.isWriting = isWriting;
+    this.onEvicted = onEvicted;
+    budget = graph.budget();
+    minCapacityBytes = budget.getLimits().maxMemoryBytes() / 16;
+    evicted = new EvictedVertices(budget);
+    if (isWriting) {
+      evicted.useAllProperties();
+    }
+    budget.setReclaimer(this::tryEvictEntry);
   }
 
-  boolean keepsAll() {
-    return capacityBytes == Long.MAX_VALUE;
+  boolean isWriting() {
+    return isWriting;
+  }
+
+  /**
+   * Records that the statement uses a result of {@link #findVertex} for more than its existence.
+   */
+  void useAllProperties() {
+    evicted.useAllProperties();
   }
 
   @Nullable Vertex findVertex(VertexId id) {
@@ -55,6 +76,7 @@ final class VertexCache {
 
   /** Like {@link #findVertex}, but the result may lack its version and all other properties. */
   @Nullable Vertex findVertexWith(VertexId id, String propertyName) {
+    evicted.useProperty(propertyName);
     Entry entry = entries.get(id);
     return entry != null && entry.selection().contains(propertyName)
         ? entry.vertex()
@@ -69,7 +91,8 @@ final class VertexCache {
       if (!covers(id, required)) {
         missing.add(id);
         // The new entry must serve the readers of the one that it replaces.
-        selection = entries.containsKey(id) ? PropertySelection.ALL : selection;
+        selection =
+            entries.containsKey(id) ? PropertySelection.ALL : evicted.widenSelection(id, selection);
       }
     }
     if (missing.isEmpty()) {
@@ -90,11 +113,15 @@ final class VertexCache {
 
   /** Passes each vertex with its stored state, which is null if it does not exist. */
   void visitEntries(BiConsumer<VertexId, @Nullable Vertex> visitor) {
-    entries.forEach((id, entry) -> visitor.accept(id, entry.vertex()));
+    // An allocation of the visitor can evict entries.
+    for (Map.Entry<VertexId, Entry> entry : List.copyOf(entries.entrySet())) {
+      visitor.accept(entry.getKey(), entry.getValue().vertex());
+    }
   }
 
   void clear() {
     entries.clear();
+    evicted.clear();
     budget.release(sizeBytes);
     sizeBytes = 0;
   }
@@ -124,6 +151,7 @@ final class VertexCache {
     if (covers(id, selection)) {
       return;
     }
+    evicted.checkVertex(id, vertex);
     Entry replaced = entries.remove(id);
     if (replaced != null) {
       requireSameValues(replaced, vertex);
@@ -134,12 +162,27 @@ final class VertexCache {
         ENTRY_BYTES
             + budget.estimateBytes(id)
             + (vertex == null ? 0 : budget.estimateBytes(vertex.properties()));
-    while (sizeBytes + bytes > capacityBytes && !entries.isEmpty()) {
-      long evictedBytes = entries.pollFirstEntry().getValue().bytes();
-      sizeBytes -= evictedBytes;
-      budget.release(evictedBytes);
+    boolean mayEvict = !isWriting;
+    while (mayEvict
+        && sizeBytes + evicted.getSizeBytes() + bytes > budget.getLimits().maxMemoryBytes() / 4) {
+      mayEvict = tryEvictEntry();
     }
-    sizeBytes += budget.retain(bytes);
+    budget.retain(bytes);
+    sizeBytes += bytes;
     entries.put(id, new Entry(vertex, selection, bytes));
+  }
+
+  /** Evicts the least recently used entry, unless the cache would be too small for a batch. */
+  private boolean tryEvictEntry() {
+    if (sizeBytes <= minCapacityBytes) {
+      return false;
+    }
+    Map.Entry<VertexId, Entry> eldest = entries.pollFirstEntry();
+    Entry entry = eldest.getValue();
+    sizeBytes -= entry.bytes();
+    budget.release(entry.bytes());
+    evicted.addVertex(eldest.getKey(), entry.vertex(), entry.selection());
+    onEvicted.accept(eldest.getKey(), entry.vertex());
+    return true;
   }
 }

@@ -115,6 +115,14 @@ final class VertexReads {
     }
   }
 
+  /** Like {@link #addForgotten}, but the statement may go on to use any property. */
+  void addEvicted(VertexId id, @Nullable Vertex stored) {
+    if (firstFingerprints.putIfAbsent(hashVertex(id), stored == null ? ABSENT : stored.version())
+        == MISSING) {
+      retainBytes(ENTRY_BYTES);
+    }
+  }
+
   /** {@code committed} is null if an edge has created the vertex. */
   void addCommitted(VertexId id, @Nullable Vertex committed) {
     long hash = hashVertex(id);
@@ -158,7 +166,8 @@ final class VertexReads {
   private boolean hasFingerprint(long hash, @Nullable Vertex stored, long fingerprint) {
     return fingerprint == CREATED_BY_EDGE
         ? stored != null && stored.properties().isEmpty()
-        : computeFingerprint(hash, stored) == fingerprint;
+        : (stored != null && stored.version() == fingerprint)
+            || computeFingerprint(hash, stored) == fingerprint;
   }
 
   private long computeFingerprint(long hash, @Nullable Vertex stored) {
@@ -175,6 +184,8 @@ final class VertexReads {
   }
 
   private void retainBytes(long bytes) {
-    sizeBytes += budget.retain(bytes);
+    // This can evict vertices, which changes sizeBytes.
+    budget.retain(bytes);
+    sizeBytes += bytes;
   }
 }

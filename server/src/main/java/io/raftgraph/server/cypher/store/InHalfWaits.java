@@ -12,6 +12,7 @@ import io.raftgraph.protocol.v1.GetRequest;
 import io.raftgraph.protocol.v1.ScanVerticesRequest;
 import io.raftgraph.protocol.v1.TraverseRequest;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -57,6 +58,24 @@ final class InHalfWaits {
     matchedTargets
         .computeIfAbsent(getShard(Messages.toMessage(id.source())), _ -> new BitSet())
         .set(getShard(Messages.toMessage(id.target())));
+  }
+
+  /** Returns the wait for all in halves between the shards of {@code pairs}, if any differ. */
+  @Nullable AwaitMirrorsRequest selectPairs(Collection<EdgeId> pairs) {
+    Map<Integer, BitSet> targetsBySource = new TreeMap<>();
+    for (EdgeId pair : pairs) {
+      int source = getShard(Messages.toMessage(pair.source()));
+      int target = getShard(Messages.toMessage(pair.target()));
+      if (source != target) {
+        targetsBySource.computeIfAbsent(source, _ -> new BitSet()).set(target);
+      }
+    }
+    AwaitMirrorsRequest.Builder wait = AwaitMirrorsRequest.newBuilder();
+    targetsBySource.forEach(
+        (source, targets) ->
+            wait.addSelections(
+                createSelection(source).addAllTargetShards(targets.stream().boxed().toList())));
+    return buildUnlessEmpty(wait);
   }
 
   /** Returns the wait that must precede {@code reads}, if any. */

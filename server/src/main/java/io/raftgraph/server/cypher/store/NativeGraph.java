@@ -99,6 +99,11 @@ public final class NativeGraph implements Graph {
   }
 
   @Override
+  public void awaitInHalves(Collection<EdgeId> pairs, Budget budget) {
+    client.awaitMirrors(inHalves.selectPairs(pairs), budget);
+  }
+
+  @Override
   public void checkNames(Set<SchemaName> names, Budget budget) {
     schemaNames.checkNames(names, budget);
   }

@@ -120,6 +120,22 @@ class InHalfWaitTest {
     assertThat(store.getAllEdges()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "WITH a, COUNT { (b)<-[:e]-() } AS n",
+        "WITH a, b OPTIONAL MATCH (b)<-[e:e]-() WITH a, count(e.key) AS n"
+      })
+  void countAtTheTargetIncludesTheEdgesOfAWrittenSource(String count) {
+    cluster.write(List.of(Mutations.putVertex(TARGET, Map.of())));
+    writeAtSource(PUT);
+
+    runStatement("MATCH (a:n {key: $source}), (b:n {key: $target}) " + count + " SET a.n = n");
+
+    assertThat(store.getAllVertices())
+        .anyMatch(vertex -> vertex.properties().equals(Map.of("n", 1L)));
+  }
+
   @Test
   void repeatedDeleteWaitsForTheInHalf() {
     cluster.write(List.of(PUT));

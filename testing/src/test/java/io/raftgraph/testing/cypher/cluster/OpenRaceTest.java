@@ -3,16 +3,13 @@ package io.raftgraph.testing.cypher.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.MessageLite;
-import io.raftgraph.cypher.budget.Limits;
 import io.raftgraph.cypher.error.CypherException;
-import io.raftgraph.protocol.v1.GetRequest;
 import io.raftgraph.protocol.v1.WriteRequest;
 import io.raftgraph.testing.ExpectedFailure;
 import io.raftgraph.testing.cypher.fake.ClusterStore;
 import io.raftgraph.testing.cypher.fake.TestDatabase;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -30,40 +27,6 @@ class OpenRaceTest {
   @BeforeEach
   void createGraph() {
     database.run("CREATE (:n {key: 'a'})-[:e {x: 0}]->(:n {key: 'b'})");
-  }
-
-  @Test
-  @ExpectedFailure("a read whose sources the statement does not use is not repeated")
-  void aggregateAtTheTargetIsAsNewAsAWrittenSource() {
-    String text =
-        "MATCH (b:n {key: 'b'})<-[:e]-() WITH b, count(*) AS n MATCH (a:n {key: 'a'}) CREATE (a)-[:e]->(b) SET a.x = n";
-    runBefore(GetRequest.class, 1, () -> database.run(text));
-
-    if (!tryRun(text)) {
-      database.run(text);
-    }
-
-    assertThat(database.queryText(PAIR + "RETURN a.x")).isEqualTo("[[2]]");
-  }
-
-  @Test
-  @ExpectedFailure("an evicted vertex is read again in a newer state")
-  void evictedVertexStillSatisfiesItsPredicate() {
-    database.run(
-        "WITH reduce(s = 'a', i IN range(1, 13) | s + s) AS note UNWIND range(1, 250) AS i CREATE (:c {risk: 95, note: note})");
-    runBefore(GetRequest.class, 100, () -> database.run("MATCH (c:c) SET c.risk = 5"));
-    Limits limits = new Limits(Duration.ofSeconds(1), 6L << 20, 10_000, 10_000);
-
-    List<List<Object>> rows =
-        database
-            .run(
-                database.compile(
-                    "MATCH (c:c) WHERE c.risk > 80 WITH c ORDER BY c RETURN min(c.risk)"),
-                Map.of(),
-                TestDatabase.createBudget(limits))
-            .rows();
-
-    assertThat(rows).containsExactly(List.of(95L));
   }
 
   @Test

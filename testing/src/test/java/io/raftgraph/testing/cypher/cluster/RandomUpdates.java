@@ -25,6 +25,10 @@ record RandomUpdates(Random random) {
           "MATCH (:account {key: $key})-[:owns]->(c), MERCHANT WITH c, m, COUNT { (c)-[:paid]->() } AS n",
           "MATCH CARD-[p:paid]->(m) WITH c, m, p.timestamp_ms + 1 AS n ORDER BY p.timestamp_ms DESC LIMIT 1",
           "MATCH MERCHANT OPTIONAL MATCH (m)<-[p:paid]-(x) WHERE p.timestamp_ms > 0 WITH m, count(x) + 1 AS n MATCH CARD",
+          "MATCH MERCHANT<-[:paid]-() WITH m, count(*) AS n MATCH CARD",
+          "MATCH MERCHANT WITH m, COUNT { (m)<-[:paid]-() } AS n MATCH CARD",
+          "MATCH CARD, MERCHANT WITH c, m, COUNT { (m)<-[:paid]-() } AS n",
+          "MATCH CARD WITH c MATCH MERCHANT<-[p:paid]-() WITH c, m, sum(p.amount) AS n",
           "MATCH CARD, MERCHANT WITH c, m, size([(m)<-[p:paid]-(c) | 1]) AS n",
           "MERGE (c:card {key: $key}) SET c.locks = coalesce(c.locks, 0) + 1 WITH c MATCH MERCHANT<-[p:paid]-(c) WITH c, m, count(p) AS n");
 

@@ -72,6 +72,41 @@ class BudgetTest {
     assertThat(loops.queryText("MATCH (a:n) RETURN count(a)")).isEqualTo("[[2000]]");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"DETACH DELETE a", "CALL (a) { DETACH DELETE a } IN TRANSACTIONS"})
+  void cleanupEvictsVerticesAtTheMemoryLimit(String deletion) {
+    TestDatabase loops = new TestDatabase(new InMemoryGraph(50, true), true);
+    loops.run("UNWIND range(1, 20) AS i CREATE (:n)");
+    loops.run("UNWIND range(1, 4000) AS i CREATE (a:n {i: i})-[:e]->(a)");
+    Limits limits = new Limits(TestDatabase.LIMITS.timeout(), 3L << 19, 10_000, 10_000);
+
+    loops.run(
+        loops.compile("MATCH (a:n) WHERE NOT (a)--() " + deletion),
+        Map.of(),
+        TestDatabase.createBudget(limits));
+
+    assertThat(loops.queryText("MATCH (a:n) RETURN count(a)")).isEqualTo("[[4000]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SET b.n = COUNT { (b)<--() }",
+        "WITH b AS c, count(*) AS k SET c.n = COUNT { (c)<--() }",
+        "MATCH (a:n {key: 'a'}) SET a.n = COUNT { (b)<--() }"
+      })
+  void degreeThatIsWrittenToABoundVertexExaminesNoEdge(String clauses) {
+    TestDatabase hub = new TestDatabase();
+    hub.run(
+        "CREATE (a:n {key: 'a'}), (b:n {key: 'b'}) WITH a, b UNWIND range(1, 100) AS i CREATE (a)-[:e]->(b)");
+    Budget budget = TestDatabase.createBudget();
+
+    hub.run(hub.compile("MATCH (b:n {key: 'b'}) " + clauses), Map.of(), budget);
+
+    assertThat(budget.getEdgesExamined()).isZero();
+    assertThat(hub.queryText("MATCH (v:n) RETURN sum(v.n)")).isEqualTo("[[100]]");
+  }
+
   @Test
   void rowsThatRepeatAReadBeforeAWriteShareItsMemory() {
     TestDatabase hub = new TestDatabase();
