@@ -1,12 +1,16 @@
 package io.raftgraph.client;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.InvalidProtocolBufferException;
-import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientCall;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
+import io.grpc.netty.shaded.io.netty.buffer.ByteBuf;
+import io.grpc.netty.shaded.io.netty.channel.ChannelHandlerContext;
+import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2Stream;
 import io.raftgraph.protocol.BytesMarshaller;
 import io.raftgraph.protocol.ResponseSizeHeader;
 import io.raftgraph.protocol.compact.CompactDecoder;
@@ -20,9 +24,11 @@ import io.raftgraph.protocol.v1.MultiReadRequest;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.io.UncheckedIOException;
+import org.jspecify.annotations.Nullable;
 
 /** One call of the batch RPC. Frames requests and responses without parsing their bodies. */
-final class BatchStream extends ClientCall.Listener<byte[]> {
+final class BatchStream extends ClientCall.Listener<byte[]>
+    implements DirectFrameListener.DataReceiver {
   /** Receives the stream's events on the client's loop, until {@link #cancel}. */
   interface Listener {
     /** {@code response} is valid only during the call. */
@@ -51,20 +57,25 @@ final class BatchStream extends ClientCall.Listener<byte[]> {
   private final ClientCall<byte[], byte[]> call;
   private final Listener listener;
   private final WireWriter message = new WireWriter();
+  private final MessageAssembler assembler = new MessageAssembler(this::readBatch);
+
+  /** Null until the response's headers arrive. */
+  private @Nullable DirectStream output;
+
   private boolean cancelled;
+  private boolean hasFailed;
   private boolean acceptsRanks;
 
   BatchStream(Channel channel, Listener listener) {
     this.listener = listener;
-    call = channel.newCall(METHOD, CallOptions.DEFAULT);
+    call = channel.newCall(METHOD, DirectFrameListener.createCallOptions(this));
     Metadata headers = new Metadata();
     headers.put(ResponseSizeHeader.KEY, Integer.toString(Integer.MAX_VALUE));
     call.start(this, headers);
-    call.request(Integer.MAX_VALUE);
   }
 
   boolean isWritable() {
-    return call.isReady();
+    return output != null && !hasFailed && output.isWritable();
   }
 
   void appendCall(long callId, PendingCall pending, long nowMs) {
@@ -105,7 +116,7 @@ final class BatchStream extends ClientCall.Listener<byte[]> {
 
   void flush() {
     if (message.size() > 0) {
-      call.sendMessage(message.toByteArray());
+      requireNonNull(output).sendMessage(message.array(), message.size());
       message.clear();
     }
   }
@@ -116,18 +127,34 @@ final class BatchStream extends ClientCall.Listener<byte[]> {
   }
 
   @Override
-  public void onMessage(byte[] batch) {
+  public void onStreamOpened(ChannelHandlerContext context, Http2Stream stream) {
+    output = new DirectStream(context, stream, this::notifyWritable);
+  }
+
+  @Override
+  public void onData(ByteBuf data) {
+    if (cancelled || hasFailed) {
+      return;
+    }
+    try {
+      assembler.readData(data);
+    } catch (RuntimeException | Error failure) {
+      // The listener gets onClose, and the connection's other calls continue.
+      hasFailed = true;
+      call.cancel("a batch response could not be read", failure);
+    }
+  }
+
+  private void readBatch(byte[] batch, int length) {
     if (cancelled) {
       return;
     }
-    // gRPC counts even a demand of Integer.MAX_VALUE down.
-    call.request(1);
     long clusterTimeMs = 0;
     long routingVersion = 0;
     boolean isIndexDeclared = false;
     boolean isIndexReady = false;
     boolean isBusy = false;
-    WireReader reader = new WireReader(batch);
+    WireReader reader = new WireReader(batch, 0, length);
     while (reader.hasRemaining()) {
       int tag = reader.readVarint32();
       switch (tag >>> 3) {
@@ -146,8 +173,7 @@ final class BatchStream extends ClientCall.Listener<byte[]> {
         new NodeReport(clusterTimeMs, routingVersion, isIndexDeclared, isIndexReady, isBusy));
   }
 
-  @Override
-  public void onReady() {
+  private void notifyWritable() {
     if (!cancelled) {
       listener.onWritable();
     }
@@ -192,7 +218,6 @@ final class BatchStream extends ClientCall.Listener<byte[]> {
     try {
       listener.onError(callId, ErrorDetail.parser().parseFrom(reader.array(), offset, length));
     } catch (InvalidProtocolBufferException failure) {
-      // gRPC closes the stream when its listener throws.
       throw new UncheckedIOException(failure);
     }
   }

@@ -14,11 +14,15 @@ import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2ConnectionHandler;
 final class EmptyFlushFilter extends ChannelOutboundHandlerAdapter {
   private boolean hasWritten = true;
 
-  /** Inserts a filter below the HTTP/2 handler, or returns false if there is none yet. */
+  /**
+   * Inserts a filter below the HTTP/2 handler and a {@link DirectFrameListener} above it, or
+   * returns false if there is none yet.
+   */
   static boolean tryInstall(ChannelPipeline pipeline) {
     ChannelHandlerContext http2 = pipeline.context(Http2ConnectionHandler.class);
     if (http2 != null) {
       pipeline.addBefore(http2.name(), null, new EmptyFlushFilter());
+      DirectFrameListener.install((Http2ConnectionHandler) http2.handler());
     }
     return http2 != null;
   }
@@ -37,7 +41,10 @@ final class EmptyFlushFilter extends ChannelOutboundHandlerAdapter {
     }
   }
 
-  /** Installs the filter after the handshake, which adds the HTTP/2 handler. */
+  /**
+   * Installs both after the handshake, which adds the HTTP/2 handler. gRPC starts no call before a
+   * read has brought the node's settings, so no response precedes this.
+   */
   static final class Installer extends ChannelInboundHandlerAdapter {
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {

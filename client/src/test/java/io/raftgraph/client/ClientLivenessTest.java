@@ -89,8 +89,9 @@ class ClientLivenessTest {
                     .allMatch(consumer -> consumer.getCompletion().isCompletedExceptionally()));
   }
 
+  /** gRPC counts even a demand of Integer.MAX_VALUE down, so a stream that needs any can stall. */
   @Test
-  void batchStreamReplacesTheDemandThatEachMessageUses() {
+  void batchStreamReceivesMessagesWithoutDemand() {
     Channel channel = client.getChannel(1);
     AtomicLong demand = new AtomicLong();
     Channel countingChannel =
@@ -115,18 +116,20 @@ class ClientLivenessTest {
         };
 
     // The node sends one message when the stream opens.
-    client
-        .getExecutor()
-        .execute(() -> new BatchStream(countingChannel, new IgnoringListener()).flush());
+    CountingListener listener = new CountingListener();
+    client.getExecutor().execute(() -> new BatchStream(countingChannel, listener).flush());
 
-    await().untilAsserted(() -> assertThat(demand).hasValue(Integer.MAX_VALUE + 1L));
+    await().untilAsserted(() -> assertThat(listener.messageCount).hasValue(1));
+    assertThat(demand).hasValue(0);
   }
 
   private ChangeConsumer startConsumer() {
     return ChangeConsumer.newBuilder(client).setStart(StartPosition.earliest()).start(event -> {});
   }
 
-  private static final class IgnoringListener implements BatchStream.Listener {
+  private static final class CountingListener implements BatchStream.Listener {
+    final AtomicLong messageCount = new AtomicLong();
+
     @Override
     public void onResponse(long callId, byte[] response, int offset, int length) {}
 
@@ -134,7 +137,9 @@ class ClientLivenessTest {
     public void onError(long callId, ErrorDetail error) {}
 
     @Override
-    public void onBatchEnd(NodeReport report) {}
+    public void onBatchEnd(NodeReport report) {
+      messageCount.incrementAndGet();
+    }
 
     @Override
     public void onWritable() {}
