@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Selects the index node for a read that the traversal index covers. A slow index node is still
- * preferred to the shards, which could not carry its load. Owned by the client's loop.
+ * preferred to the shards, which could not carry its load. They get only the excess: the reads that
+ * the index nodes refuse, or that would lengthen their backlogs. Owned by the client's loop.
  */
 final class IndexRouter {
   /** Other racks get reads as soon as the client's own is a tenth slower. */
@@ -49,13 +50,17 @@ final class IndexRouter {
     }
   }
 
-  /** Returns null unless {@code call} is covered and an index node is ready. */
+  /** Returns null unless {@code call} is covered and an index node can take it. */
   @Nullable NodeConnection selectConnection(PendingCall call, long nowMs) {
     if (coverage == null || !call.isRead() || !coverage.covers(call)) {
       return null;
     }
-    NodeConnection other = call.attemptNode == 0 ? null : selectOtherConnection(call, nowMs);
-    return other != null ? other : rotation.selectNode(nowMs);
+    if (call.attemptNode == 0) {
+      return rotation.selectNode(nowMs);
+    }
+    NodeConnection other = selectOtherConnection(call, nowMs);
+    NodeConnection node = other != null ? other : rotation.selectNode(nowMs);
+    return node == null || node.readLatency.hasRefusedRecently(System.nanoTime()) ? null : node;
   }
 
   /** Returns an index node other than that of the last attempt of {@code call}, or null. */
@@ -84,7 +89,9 @@ final class IndexRouter {
   }
 
   private double getScore(NodeConnection node, long nowMs) {
-    if (!node.indexReadiness.isReady() || !node.checkAvailability(nowMs)) {
+    if (!node.indexReadiness.isReady()
+        || !node.checkAvailability(nowMs)
+        || node.readLatency.isBacklogFull(node.getUnansweredCount())) {
       return NodeRotation.UNUSABLE;
     }
     return (double) node.readLatency.getScoreNs()

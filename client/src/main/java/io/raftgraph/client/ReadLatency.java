@@ -22,6 +22,14 @@ final class ReadLatency {
    */
   private static final int WARM_UP_SAMPLE_COUNT = 2;
 
+  /** From this lag, a node gets only as many new reads as it answers. */
+  private static final long MAX_LAG_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** Lets new reads pass a large one, and show that the node has no lag. */
+  private static final int MIN_BACKLOG_COUNT = 32;
+
+  private static final long REFUSAL_MEMORY_NS = TimeUnit.SECONDS.toNanos(1);
+
   private final HedgePolicy policy;
 
   /** 0 before the first sample that follows the warm-up. */
@@ -35,11 +43,17 @@ final class ReadLatency {
   private long answeredAttemptNs;
 
   private boolean isStalled;
+  private boolean hasMaxLag;
+  private long refusalMemoryEndNs;
+
+  /** The unanswered calls that make the node's lag {@link #MAX_LAG_NS}, while it has that lag. */
+  private int maxUnansweredCount = Integer.MAX_VALUE;
 
   ReadLatency(HedgePolicy policy, long nowNs) {
     this.policy = policy;
     this.sampleTimeNs = nowNs;
     this.answeredAttemptNs = nowNs;
+    this.refusalMemoryEndNs = nowNs;
   }
 
   void recordResponse(long attemptNs, long nowNs) {
@@ -50,6 +64,20 @@ final class ReadLatency {
   /** Records a refusal for overload. It is quick, but counts as the slowest response. */
   void recordRefusal(long attemptNs, long nowNs) {
     addSample(getMaxSampleNs(), attemptNs, nowNs);
+    refusalMemoryEndNs = nowNs + REFUSAL_MEMORY_NS;
+  }
+
+  boolean hasRefusedRecently(long nowNs) {
+    return nowNs - refusalMemoryEndNs < 0;
+  }
+
+  /** Returns whether a further call would lengthen a queue that is already too long. */
+  boolean isBacklogFull(int unansweredCount) {
+    maxUnansweredCount =
+        hasMaxLag
+            ? Math.min(maxUnansweredCount, unansweredCount + MIN_BACKLOG_COUNT)
+            : Integer.MAX_VALUE;
+    return unansweredCount >= maxUnansweredCount;
   }
 
   /** Returns whether the node has answered a read that was sent after {@code attemptNs}. */
@@ -80,6 +108,7 @@ final class ReadLatency {
    */
   long updateLag(long oldestAgeNs, long nowNs) {
     long lagNs = Math.min(oldestAgeNs, nowNs - answeredAttemptNs);
+    hasMaxLag = lagNs >= MAX_LAG_NS;
     isStalled = lagNs >= Math.max(HedgePolicy.MIN_DELAY_NS, policy.getDelayNs() * 3 / 4);
     return lagNs;
   }

@@ -7,6 +7,7 @@ import io.raftgraph.engine.index.feed.LiveIndex;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.IndexNodes;
 import io.raftgraph.engine.runtime.Node;
+import io.raftgraph.engine.runtime.PeerHealth;
 import io.raftgraph.engine.runtime.Setting;
 import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.graph.schema.IndexLayout;
@@ -42,6 +43,12 @@ final class IndexController {
   /** Between two queries of the other nodes while the declared index is known not to fit. */
   private static final long BLOCKED_QUERY_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
 
+  /** From this round trip to the voters, a leader read is rarely covered within its wait. */
+  private static final long SLOW_ROUND_TRIP_NS = TimeUnit.MILLISECONDS.toNanos(150);
+
+  /** A shorter slow period is a pause, after which the other index nodes need this one. */
+  private static final long MIN_SLOW_DURATION_NS = TimeUnit.SECONDS.toNanos(2);
+
   private final Node node;
   private final UptimeClock uptime;
   private final EngineLoop loop;
@@ -59,6 +66,9 @@ final class IndexController {
 
   /** The round that the last tick has requested. */
   private long tickRound;
+
+  /** The last tick at which this node could answer leader reads as well as the others. */
+  private long timelyTimeNs;
 
   private boolean isQueryingStates;
   private long nextQueryTimeNs;
@@ -186,7 +196,7 @@ final class IndexController {
     }
     if (loop.getNowNs() < rebuildBlockedUntilNs) {
       nextQueryTimeNs = loop.getNowNs() + BLOCKED_QUERY_INTERVAL_NS;
-    } else if (status.getState() != State.READY || !hasPredecessor(states)) {
+    } else if (!node.getIndexNodes().isOwnIndexAdvertised() || !hasPredecessor(states)) {
       replaceIndex(true);
     }
   }
@@ -222,6 +232,7 @@ final class IndexController {
               onProgress);
       openIndexes.add(live);
       buildTimeNs = loop.getNowNs();
+      timelyTimeNs = buildTimeNs;
     }
     updateStatus();
     onIndexReplaced.accept(live);
@@ -229,6 +240,8 @@ final class IndexController {
 
   private void updateStatus() {
     State previousState = status.getState();
+    boolean wasAdvertised = node.getIndexNodes().isOwnIndexAdvertised();
+    node.getIndexNodes().setOwnIndexTooSlow(live != null && updateSlowness(live));
     TraversalIndexStatus.Builder next =
         live != null
             ? live.describe(loop.getNowNs(), getTimelyRound(live))
@@ -240,11 +253,26 @@ final class IndexController {
       LOG.info(
           "Traversal index: state={}, memory_bytes={}", status.getState(), status.getMemoryBytes());
       announceState();
+    } else if (node.getIndexNodes().isOwnIndexAdvertised() != wasAdvertised) {
+      LOG.info(
+          wasAdvertised
+              ? "This node is too slow for reads on its traversal index; they move to other nodes"
+              : "Reads return to this node's traversal index");
+      announceState();
     }
   }
 
+  /** Returns whether other nodes answer the covered reads better, even on the shards. */
+  private boolean updateSlowness(LiveIndex index) {
+    if (index.getRoundTripNs() < SLOW_ROUND_TRIP_NS
+        || node.getPeerHealth().getState(loop.getNodeId()) != PeerHealth.State.SLOW) {
+      timelyTimeNs = loop.getNowNs();
+    }
+    return loop.getNowNs() - timelyTimeNs >= MIN_SLOW_DURATION_NS;
+  }
+
   private void announceState() {
-    boolean isReady = status.getState() == State.READY && !node.isStopping();
+    boolean isReady = node.getIndexNodes().isOwnIndexAdvertised() && !node.isStopping();
     for (NodeInfo peer : loop.getTopology().getClusterMap().getNodesList()) {
       loop.getMessenger()
           .sendToLoop(peer.getId(), 0, MessageType.INDEX_STATE)

@@ -77,6 +77,11 @@ public final class IndexRead implements IndexCoverage {
     return coversVertex(findState(reader, shard), shard, vertexHash);
   }
 
+  /** Returns whether a reader that is acquired now will probably cover the vertex. */
+  public boolean isCoveredByNewestState(int shard, long vertexHash) {
+    return live.isFed() && coversVertex(live.getPart(shard).getState(), shard, vertexHash);
+  }
+
   /**
    * Waits until the newest state covers the vertex and has reached {@code minIndex}. Aborts at the
    * deadline, or if the shard is far behind. Never calls {@code waiter} from within this call.

@@ -24,6 +24,7 @@ public final class IndexNodes {
 
   private volatile @Nullable TraversalIndexStatus ownStatus;
   private volatile boolean hasEndedFirstBuild;
+  private volatile boolean isOwnIndexTooSlow;
   private volatile @Nullable TraversalIndexSchema declaration;
 
   IndexNodes(PeerHealth health, Platform platform) {
@@ -52,6 +53,15 @@ public final class IndexNodes {
   public boolean isOwnIndexReady() {
     TraversalIndexStatus status = ownStatus;
     return status != null && status.getState() == TraversalIndexStatus.State.READY;
+  }
+
+  /** Returns whether clients and other nodes should send their covered reads to this node. */
+  public boolean isOwnIndexAdvertised() {
+    return isOwnIndexReady() && !isOwnIndexTooSlow;
+  }
+
+  public void setOwnIndexTooSlow(boolean isTooSlow) {
+    isOwnIndexTooSlow = isTooSlow;
   }
 
   /** Returns whether this node has been building its index ever since it started. */

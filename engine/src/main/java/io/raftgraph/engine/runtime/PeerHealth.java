@@ -47,6 +47,7 @@ public final class PeerHealth {
   /** When this node became slow, or {@link PeerRecord#NEVER} while it is healthy. */
   private volatile long slowSinceNs = PeerRecord.NEVER;
 
+  private volatile long queueingDelayNs;
   private long smoothedDelayNs;
   private volatile long longDelayTimeNs = PeerRecord.NEVER;
   private volatile double peakRatio;
@@ -76,6 +77,15 @@ public final class PeerHealth {
   public long getLatencyNs(int nodeId) {
     PeerRecord record = findRecord(nodeId);
     return record == null ? 0 : record.latencyNs;
+  }
+
+  /** Returns the time that a round trip to the median peer spends in queues and on busy loops. */
+  public long getQueueingDelayNs() {
+    return queueingDelayNs;
+  }
+
+  void setQueueingDelayNs(long delayNs) {
+    queueingDelayNs = delayNs;
   }
 
   /** Returns for how long {@code nodeId} has answered no probe, without this node's own pauses. */

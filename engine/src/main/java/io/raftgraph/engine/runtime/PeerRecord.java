@@ -64,6 +64,7 @@ final class PeerRecord {
   private boolean isAwaitingReply;
   private volatile long unansweredNs;
   private long coldUntilNs;
+  private long minRoundTripNs = Long.MAX_VALUE;
 
   /** The first and the last tick at which the peer was up, since its last absence. */
   private volatile long upSinceNs;
@@ -77,6 +78,11 @@ final class PeerRecord {
   /** Returns how many times slower the peer is than one with the round trip {@code referenceNs}. */
   double computeRatio(long referenceNs) {
     return (double) (latencyNs + RATIO_OFFSET_NS) / (referenceNs + RATIO_OFFSET_NS);
+  }
+
+  /** Returns by how much the smoothed round trip exceeds the shortest one of this connection. */
+  long getQueueingDelayNs() {
+    return Math.max(0, latencyNs - minRoundTripNs);
   }
 
   /** Returns for how long no probe has been answered, without this node's own pauses. */
@@ -115,6 +121,7 @@ final class PeerRecord {
     // A later time is that of an earlier process.
     if (sentNs <= nowNs && sentNs > answeredProbeTimeNs) {
       answeredProbeTimeNs = sentNs;
+      minRoundTripNs = Math.min(minRoundTripNs, nowNs - sentNs);
     }
     if (pendingProbes.remove(sentNs)) {
       addSample(sentNs, Math.min(nowNs - sentNs, computeMaxSampleNs(referenceNs)));
@@ -136,6 +143,7 @@ final class PeerRecord {
   void resetMeasurements(long referenceNs) {
     pendingProbes.clear();
     latencyNs = referenceNs;
+    minRoundTripNs = Long.MAX_VALUE;
     announcesSlow = false;
   }
 

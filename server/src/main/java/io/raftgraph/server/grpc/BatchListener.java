@@ -323,7 +323,7 @@ final class BatchListener extends ServerCall.Listener<byte[]>
     IndexNodes indexNodes = engineLoop.getNode().getIndexNodes();
     if (indexNodes.getDeclaration() != null) {
       response.writeVarintField(
-          BatchResponse.INDEX_READY_FIELD_NUMBER, indexNodes.isOwnIndexReady() ? 1 : 0);
+          BatchResponse.INDEX_READY_FIELD_NUMBER, indexNodes.isOwnIndexAdvertised() ? 1 : 0);
       response.writeVarintField(BatchResponse.INDEX_DECLARED_FIELD_NUMBER, 1);
     }
     Slice encoded = new Slice().wrap(response);

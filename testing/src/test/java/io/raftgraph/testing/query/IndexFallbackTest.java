@@ -17,6 +17,8 @@ import io.raftgraph.protocol.v1.FindPathsResponse;
 import io.raftgraph.protocol.v1.Mutation;
 import io.raftgraph.protocol.v1.PutEdge;
 import io.raftgraph.protocol.v1.QueryProfile;
+import io.raftgraph.protocol.v1.RoutingRequest;
+import io.raftgraph.protocol.v1.RoutingResponse;
 import io.raftgraph.protocol.v1.ShardRead;
 import io.raftgraph.protocol.v1.TraverseResponse;
 import io.raftgraph.protocol.v1.Vertex;
@@ -25,6 +27,7 @@ import io.raftgraph.protocol.v1.WriteResponse;
 import io.raftgraph.testing.simulation.BlockingCluster;
 import io.raftgraph.testing.simulation.IndexedCluster;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -38,6 +41,7 @@ import org.junit.jupiter.api.Test;
 final class IndexFallbackTest {
   private static final String TRANSFER = "{'labels': ['transfer']}";
   private static final String TWO_HOPS = "'steps': [" + TRANSFER + ", " + TRANSFER + "]";
+  private static final Duration ONE_WAY_DELAY = Duration.ofMillis(40);
 
   @AutoClose private final IndexedCluster indexed = new IndexedCluster(Map.of());
   private final BlockingCluster cluster = indexed.cluster;
@@ -166,14 +170,15 @@ final class IndexFallbackTest {
   @Test
   void laggingIndexSendsABoundedNumberOfReadsToTheShards() {
     cluster.isolateNode(INDEX_NODE);
-    List<CompletableFuture<byte[]>> responses =
-        Stream.generate(() -> cluster.send(INDEX_NODE, parseTraversal(TWO_HOPS)))
-            .limit(500)
-            .toList();
+    List<CompletableFuture<byte[]>> responses = sendReads(INDEX_NODE, 500);
     cluster.runFor(Duration.ofMillis(400));
 
     double fallbackCount = indexed.getQueryCount("fallbacks", "reason", "lagging");
     assertThat(fallbackCount).isBetween(32.0, 128.0);
+    // Each slot is reused after 200 ms, and the other reads are refused after a second.
+    cluster.runFor(Duration.ofMillis(700));
+    fallbackCount = indexed.getQueryCount("fallbacks", "reason", "lagging");
+    assertThat(fallbackCount).isBetween(128.0, 320.0);
     assertThat(responses)
         .filteredOn(CompletableFuture::isCompletedExceptionally)
         .hasSize(responses.size() - (int) fallbackCount)
@@ -191,6 +196,53 @@ final class IndexFallbackTest {
   }
 
   @Test
+  void readsReturnToAnIndexThatCatchesUpWithinASecond() {
+    cluster.setNetworkDelay(INDEX_NODE, Duration.ofMillis(200));
+    List<CompletableFuture<byte[]>> responses = sendReads(INDEX_NODE, 1000);
+    cluster.runUntil(() -> responses.stream().allMatch(CompletableFuture::isDone));
+
+    assertThat(responses).noneMatch(CompletableFuture::isCompletedExceptionally);
+    assertThat(indexed.getQueryCount("answers")).isGreaterThan(800);
+  }
+
+  @Test
+  void readsWithoutAReadyIndexRunOnTheShardsInAWindow() {
+    cluster.crashNode(INDEX_NODE, Duration.ofMinutes(1));
+    cluster.runFor(Duration.ofSeconds(2));
+    cluster.pauseNode(2, Duration.ofSeconds(3));
+    cluster.pauseNode(3, Duration.ofSeconds(3));
+    List<CompletableFuture<byte[]>> responses = sendReads(1, 1000);
+    cluster.runFor(Duration.ofMillis(1100));
+
+    assertThat(countRefusals(responses)).isBetween(400L, 900L);
+  }
+
+  @Test
+  void windowGrowsOnADistantNetworkWithoutQueueing() {
+    IntStream.rangeClosed(1, 3).forEach(node -> cluster.setNetworkDelay(node, ONE_WAY_DELAY));
+    IntStream.rangeClosed(1, 3).forEach(cluster::resetConnections);
+    assertThat(countRefusalsWithoutIndex()).isZero();
+  }
+
+  @Test
+  void windowStaysSmallWhileMessagesQueue() {
+    IntStream.rangeClosed(1, 3).forEach(node -> cluster.setNetworkDelay(node, ONE_WAY_DELAY));
+    assertThat(countRefusalsWithoutIndex()).isPositive();
+  }
+
+  @Test
+  void indexNodeWithASlowLinkIsNotAdvertised() {
+    cluster.setNetworkDelay(INDEX_NODE, Duration.ofMillis(300));
+    cluster.runUntil(() -> !listReadyIndexNodes().contains(INDEX_NODE));
+    cluster.runFor(Duration.ofSeconds(5));
+    assertThat(listReadyIndexNodes()).isEmpty();
+    indexed.awaitReady();
+
+    cluster.setNetworkDelay(INDEX_NODE, Duration.ZERO);
+    cluster.runUntil(() -> listReadyIndexNodes().contains(INDEX_NODE));
+  }
+
+  @Test
   void nodeWithoutAnIndexForwardsOnlyReadsOfSeveralVertices() {
     cluster.runFor(Duration.ofMillis(200));
     assertThat(traverse(1, TWO_HOPS).getAnsweredByIndex()).isTrue();
@@ -205,6 +257,39 @@ final class IndexFallbackTest {
     TraverseResponse response = traverse(1, TWO_HOPS + ", 'timeout_ms': 100");
     assertThat(response.getAnsweredByIndex()).isFalse();
     assertThat(listKeys(response)).containsExactly("2");
+  }
+
+  private List<CompletableFuture<byte[]>> sendReads(int node, int readCount) {
+    return Stream.generate(() -> cluster.send(node, parseTraversal(TWO_HOPS)))
+        .limit(readCount)
+        .toList();
+  }
+
+  /** Sends 2,000 reads a second to node 1 for 6 s, and counts the refusals of the last second. */
+  private long countRefusalsWithoutIndex() {
+    cluster.crashNode(INDEX_NODE, Duration.ofMinutes(1));
+    cluster.runFor(Duration.ofSeconds(5));
+    List<CompletableFuture<byte[]>> responses = new ArrayList<>();
+    for (int step = 0; step < 600; step++) {
+      responses.addAll(sendReads(1, 20));
+      cluster.runFor(Duration.ofMillis(10));
+    }
+    cluster.runUntil(() -> responses.stream().allMatch(CompletableFuture::isDone));
+    return countRefusals(responses.subList(10_000, 12_000));
+  }
+
+  private static long countRefusals(List<CompletableFuture<byte[]>> responses) {
+    return responses.stream()
+        .filter(CompletableFuture::isCompletedExceptionally)
+        .map(response -> ((RaftGraphException) response.exceptionNow()).getDetail().getCode())
+        .filter(ErrorCode.OVERLOADED::equals)
+        .count();
+  }
+
+  private List<Integer> listReadyIndexNodes() {
+    return cluster
+        .call(1, RoutingRequest.getDefaultInstance(), RoutingResponse.parser())
+        .getReadyIndexNodesList();
   }
 
   private TraverseResponse traverse(int node, String fields) {

@@ -24,7 +24,6 @@ import io.raftgraph.index.IndexReader;
 import io.raftgraph.index.TraversalIndex;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.compact.CompactMessage;
-import io.raftgraph.protocol.v1.ErrorCode;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -43,7 +42,7 @@ final class IndexReadRunner {
   private static final int MEMORY_BYTES_PER_COST_UNIT = 128;
 
   /** Reads that wait for the same coverage, and then run back to back. */
-  private final class Batch implements Runnable, Waiter {
+  private final class Batch implements Runnable {
     private final IndexRead coverage;
     private final List<PlannedRead> reads;
     private int completedCount;
@@ -58,7 +57,7 @@ final class IndexReadRunner {
       IndexReader reader = indexReads.acquireReader(coverage);
       if (reader == null) {
         while (completedCount < reads.size()) {
-          fallBack(reads.get(completedCount++), FallbackReason.NOT_READY);
+          fallBackUnready(reads.get(completedCount++));
         }
         return;
       }
@@ -79,18 +78,6 @@ final class IndexReadRunner {
       }
     }
 
-    @Override
-    public void onReady() {
-      run();
-    }
-
-    @Override
-    public void onAborted() {
-      while (completedCount < reads.size()) {
-        fallBackOrRefuse(reads.get(completedCount++));
-      }
-    }
-
     private void findStarts(BatchStarts starts) {
       starts.clear();
       int end = Math.min(reads.size(), completedCount + BatchStarts.MAX_READ_COUNT);
@@ -101,13 +88,56 @@ final class IndexReadRunner {
     }
   }
 
+  /** A read that needs a vertex whose shard is not covered yet. */
+  private final class LaggingRead implements Waiter, FallbackQueue.IndexWait {
+    private final IndexRead coverage;
+    private final PlannedRead read;
+    private final int shard;
+    private final long vertexHash;
+
+    LaggingRead(IndexRead coverage, PlannedRead read, int shard, long vertexHash) {
+      this.coverage = coverage;
+      this.read = read;
+      this.shard = shard;
+      this.vertexHash = vertexHash;
+    }
+
+    @Override
+    public void onReady() {
+      new Batch(coverage, List.of(read)).run();
+    }
+
+    @Override
+    public void onAborted() {
+      if (read.context() instanceof ForwardedRead) {
+        fallBack(read, FallbackReason.LAGGING);
+      } else {
+        fallbacks.addRead(read, this);
+      }
+    }
+
+    @Override
+    public boolean tryResume() {
+      boolean hasCaughtUp = coverage.isCoveredByNewestState(shard, vertexHash);
+      if (hasCaughtUp) {
+        loop.runAfterOutput(this::onReady);
+      }
+      return hasCaughtUp;
+    }
+
+    @Override
+    public void onFallback() {
+      countFallback(FallbackReason.LAGGING);
+    }
+  }
+
   private final QueryResources resources;
   private final EngineLoop loop;
   private final IndexReads indexReads;
   private final IndexReadCounters counters;
   private final Supplier<CompiledSchema> schema;
   private final HubHints hubHints = new HubHints();
-  private final FallbackWindow laggingReads = new FallbackWindow();
+  private final FallbackQueue fallbacks;
   private final long maxCost;
 
   private @Nullable IndexSession session;
@@ -119,6 +149,7 @@ final class IndexReadRunner {
     this.loop = resources.loop;
     this.indexReads = indexReads;
     this.counters = new IndexReadCounters(loop.getMeterRegistry());
+    this.fallbacks = new FallbackQueue(resources, this::runOnShards);
     this.maxCost =
         Math.min(
             (long) SLICES_PER_READ * resources.sliceEdgeCount,
@@ -130,7 +161,7 @@ final class IndexReadRunner {
    */
   void startReads(@Nullable IndexRead coverage, List<PlannedRead> reads) {
     if (coverage == null) {
-      reads.forEach(read -> fallBack(read, FallbackReason.NOT_READY));
+      reads.forEach(this::fallBackUnready);
     } else if (coverage.isRoundComplete()) {
       loop.runAfterOutput(new Batch(coverage, reads));
     } else {
@@ -152,17 +183,19 @@ final class IndexReadRunner {
     runOnShards(read);
   }
 
-  private void fallBackOrRefuse(PlannedRead read) {
-    if (laggingReads.isFull() && !(read.context() instanceof ForwardedRead)) {
-      read.context()
-          .fail(
-              ErrorCode.OVERLOADED,
-              "the traversal index lags behind a shard of this read, and too many such reads"
-                  + " already run on the shards");
+  /** Runs a covered read on the shards, under the bound of all such reads. */
+  void queueForShards(PlannedRead read) {
+    if (read.context() instanceof ForwardedRead forwarded) {
+      forwarded.decline();
     } else {
-      countFallback(FallbackReason.LAGGING);
-      runOnShards(read, laggingReads.trackPlan(read));
+      read.context().beginStage(RequestStage.QUEUE);
+      fallbacks.addRead(read, null);
     }
+  }
+
+  private void fallBackUnready(PlannedRead read) {
+    countFallback(FallbackReason.NOT_READY);
+    queueForShards(read);
   }
 
   void runOnShards(PlannedRead read) {
@@ -254,7 +287,7 @@ final class IndexReadRunner {
             lagging.getVertexHash(),
             0,
             waitEndNs,
-            new Batch(coverage, List.of(read)));
+            new LaggingRead(coverage, read, lagging.getShard(), lagging.getVertexHash()));
       }
       case FallbackException fallback -> {
         if (fallback.getReason() == FallbackReason.WINDOW_AGGREGATE) {

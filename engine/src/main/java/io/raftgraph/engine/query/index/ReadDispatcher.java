@@ -31,6 +31,7 @@ public final class ReadDispatcher {
   private final IndexNodes indexNodes;
   private final IndexReadRunner runner;
   private final ReadForwarder forwarder;
+  private final Supplier<CompiledSchema> schema;
   private final Runnable roundTask = this::beginRound;
 
   /** The covered leader reads that have arrived in this cycle. */
@@ -42,8 +43,8 @@ public final class ReadDispatcher {
     this.indexReads = indexReads;
     this.indexNodes = loop.getNode().getIndexNodes();
     this.runner = new IndexReadRunner(resources, indexReads, schema);
-    this.forwarder =
-        new ReadForwarder(loop, () -> schema.get().getIndexLayout(), runner::runOnShards);
+    this.forwarder = new ReadForwarder(loop, runner::queueForShards);
+    this.schema = schema;
   }
 
   /**
@@ -66,8 +67,10 @@ public final class ReadDispatcher {
       if (indexNodes.getOwnStatus() != null && indexNodes.getDeclaration() != null) {
         runner.countFallback(FallbackReason.NOT_READY);
       }
-      if (!forwarder.tryForward(read, typeNumber, request)) {
+      if (!isCheaperOnIndex(read)) {
         runner.runOnShards(read);
+      } else if (!forwarder.tryForward(read, typeNumber, request)) {
+        runner.queueForShards(read);
       }
     } else if (runner.isHubRead(read)) {
       runner.fallBack(read, FallbackReason.WINDOW_AGGREGATE);
@@ -77,6 +80,13 @@ public final class ReadDispatcher {
     } else {
       runner.fallBack(read, FallbackReason.UNCOVERED);
     }
+  }
+
+  /** One call to a shard costs no more than one to an index node. */
+  private boolean isCheaperOnIndex(PlannedRead read) {
+    return indexNodes.getDeclaration() != null
+        && !read.query().getShardPlan().readsOneVertex()
+        && read.query().findIndexPlan(schema.get().getIndexLayout()) != null;
   }
 
   private void startCoveredRead(PlannedRead read) {

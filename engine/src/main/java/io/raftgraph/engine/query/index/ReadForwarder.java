@@ -13,7 +13,6 @@ import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.runtime.SharedRound;
 import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.engine.wire.MessageType;
-import io.raftgraph.graph.schema.IndexLayout;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.NodeInfo;
@@ -25,7 +24,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.agrona.collections.IntArrayList;
 
 /**
@@ -86,7 +84,6 @@ public final class ReadForwarder {
   }
 
   private final EngineLoop loop;
-  private final Supplier<IndexLayout> declaredLayout;
   private final Consumer<PlannedRead> runOnShards;
   private final boolean isEnabled;
   private final Counter forwardCounter;
@@ -102,10 +99,8 @@ public final class ReadForwarder {
   private long nextRefreshNs;
   private int rotation;
 
-  ReadForwarder(
-      EngineLoop loop, Supplier<IndexLayout> declaredLayout, Consumer<PlannedRead> runOnShards) {
+  ReadForwarder(EngineLoop loop, Consumer<PlannedRead> runOnShards) {
     this.loop = loop;
-    this.declaredLayout = declaredLayout;
     this.runOnShards = runOnShards;
     this.isEnabled = loop.getSettings().get(IS_ENABLED);
     this.forwardCounter = loop.getMeterRegistry().counter("raftgraph.query.index.forwards");
@@ -133,14 +128,11 @@ public final class ReadForwarder {
     return typeNumber;
   }
 
-  /** Returns false, and does nothing, unless an index node with spare capacity covers the read. */
+  /** Returns false, and does nothing, unless an index node has spare capacity. */
   boolean tryForward(PlannedRead read, int typeNumber, Slice request) {
     int node =
         isEnabled && !(read.context() instanceof ForwardedRead) ? selectNode() : Topology.NO_NODE;
-    // One call to a shard costs no more than one to an index node.
-    if (node == Topology.NO_NODE
-        || read.query().getShardPlan().readsOneVertex()
-        || read.query().findIndexPlan(declaredLayout.get()) == null) {
+    if (node == Topology.NO_NODE) {
       return false;
     }
     forwardCounter.increment();
