@@ -57,6 +57,7 @@ final class ChannelPool {
     }
     if (acceptsCompactResults) {
       headers.put(CompactResultsHeader.KEY, CompactResultsHeader.FORMAT_VERSION);
+      headers.put(CompactResultsHeader.RUNS_KEY, CompactResultsHeader.FORMAT_VERSION);
     }
     if (isBulk) {
       headers.put(PriorityHeader.KEY, PriorityHeader.BULK);

@@ -28,17 +28,21 @@ public final class ElementEncoder {
   /** Consecutive edges of a result usually have one owner. */
   private final WireWriter ownerId = new WireWriter();
 
+  private final EdgeRepeater repeater;
+
   private int encodedOwner;
 
   public ElementEncoder(IndexReader reader, CompactWriter output) {
     this.ids = reader.ids;
     this.output = output;
     this.literals = output.getLiterals();
+    this.repeater = new EdgeRepeater(ids, output);
   }
 
   /** Must precede each response, because vertex ids are reused. */
   public void beginResponse() {
     encodedOwner = IndexReader.NO_VERTEX;
+    repeater.beginResponse();
   }
 
   /**
@@ -86,14 +90,20 @@ public final class ElementEncoder {
     long version = label.isWhole() ? edge.version() : 0;
     int neighborBytes = ids.moveTo(edge.neighbor());
     int sharedBytes = getFieldSize(ownerId.size()) + getFieldSize(label.getName().length());
-    writeFieldHeader(
-        fieldNumber,
+    int length =
         sharedBytes
             + getFieldSize(neighborBytes)
             + (keyLength == 0 ? 0 : getFieldSize(keyLength))
             + (1 + computeUInt64SizeNoTag(edge.timestampMs()))
             + edge.getSelectedBytes()
-            + (1 + computeUInt64SizeNoTag(version)));
+            + (1 + computeUInt64SizeNoTag(version));
+    if (repeater.tryRepeatEdge(
+        edge,
+        new EdgeRepeater.EdgeField(
+            fieldNumber, getFieldSize(length), owner, isIncoming, neighborBytes, keyLength, version))) {
+      return;
+    }
+    writeFieldHeader(fieldNumber, length);
     if (isIncoming) {
       writeIncomingEnds(label, neighborBytes, sharedBytes);
     } else {

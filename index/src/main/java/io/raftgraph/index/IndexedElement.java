@@ -111,6 +111,16 @@ public abstract sealed class IndexedElement implements SizedPropertySource
     selected.writeFields(label, labelCode, getEntryArray(), fieldNumber, output);
   }
 
+  /** See {@link SelectedProperties#computeShape}. */
+  final long computeSelectedShape() {
+    return selected.computeShape(getEntryArray());
+  }
+
+  /** See {@link SelectedProperties#writeValues}. */
+  final void writeSelectedValues(WireWriter record) {
+    selected.writeValues(getEntryArray(), record);
+  }
+
   @Override
   public final Slice properties() {
     IndexedLabel label = getStoredLabel();

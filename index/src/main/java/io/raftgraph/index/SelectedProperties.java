@@ -17,7 +17,12 @@ import java.util.Arrays;
  * because the length of the element precedes them. Reusable.
  */
 final class SelectedProperties {
+  static final long NO_SHAPE = -1;
+
   private static final int INTS_PER_ITEM = 4;
+
+  /** Each has three bits for its type in the upper half of a shape. */
+  private static final int MAX_SHAPE_PROPERTY_COUNT = 10;
 
   /**
    * For each property: its marker, the offset and the size of its value field or of its unlisted
@@ -87,6 +92,39 @@ final class SelectedProperties {
             array, start + sharedBytes, valueBytes - sharedBytes, literals.array(), offset);
       }
     }
+  }
+
+  /**
+   * Returns a number that determines the names and types of the properties within their label, or
+   * {@link #NO_SHAPE} unless they are few, short and listed.
+   */
+  long computeShape(byte[] array) {
+    if (itemEnd > MAX_SHAPE_PROPERTY_COUNT * INTS_PER_ITEM) {
+      return NO_SHAPE;
+    }
+    int[] source = items;
+    int markerMask = 0;
+    long types = 0;
+    for (int item = 0; item < itemEnd; item += INTS_PER_ITEM) {
+      if (source[item] == UNLISTED_MARKER || source[item + 3] > Byte.MAX_VALUE) {
+        return NO_SHAPE;
+      }
+      markerMask |= 1 << source[item];
+      types = types << 3 | WireFormat.getTagFieldNumber(array[source[item + 1]]);
+    }
+    return types << Integer.SIZE | Integer.toUnsignedLong(markerMask);
+  }
+
+  /** Appends each value without its tag. The properties must have a shape. */
+  void writeValues(byte[] array, WireWriter record) {
+    int offset = record.reserve(byteCount);
+    byte[] target = record.array();
+    int[] source = items;
+    for (int item = 0; item < itemEnd; item += INTS_PER_ITEM) {
+      offset =
+          ShortRanges.appendRange(array, source[item + 1] + 1, source[item + 2] - 1, target, offset);
+    }
+    record.truncate(offset);
   }
 
   private static void writeWholeField(

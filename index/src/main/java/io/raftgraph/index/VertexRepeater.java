@@ -1,6 +1,7 @@
 package io.raftgraph.index;
 
 import static io.raftgraph.protocol.compact.CompactFormat.KIND_NONE;
+import static io.raftgraph.protocol.compact.CompactFormat.KIND_UUID;
 
 import io.raftgraph.graph.schema.IndexedLabel;
 import io.raftgraph.graph.store.ShortRanges;
@@ -9,6 +10,7 @@ import io.raftgraph.index.record.RecordPrefetcher;
 import io.raftgraph.index.record.StoredRows;
 import io.raftgraph.index.result.CompactWriter;
 import io.raftgraph.index.result.PackedKeys;
+import io.raftgraph.protocol.compact.CompactFormat;
 import io.raftgraph.protocol.v1.Vertex;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -16,7 +18,7 @@ import org.agrona.UnsafeApi;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes each vertex as a copy of an earlier one of the same shape, with its own key, values and
+ * Writes each vertex as a record of a run, which has only its key, values and
  * version. {@link ElementEncoder} writes the first of each shape, and all vertices that are not
  * short or whose key has no packed form. Reusable, by the thread of its reader.
  */
@@ -27,11 +29,11 @@ public final class VertexRepeater {
   private static final int HEADER_BYTES = 2;
 
   private static final int MAX_VERTEX_BYTES = Byte.MAX_VALUE;
-  private static final int SHAPE_BITS_PER_PROPERTY = 16;
-  private static final int MAX_PROPERTY_COUNT = 3;
+  private static final int SHAPE_BITS_PER_PROPERTY = 12;
+  private static final int MAX_PROPERTY_COUNT = 5;
   private static final long NO_SHAPE = -1;
 
-  /** Bounds a vertex's sequences, and the words that overwrite the bytes after them. */
+  /** Bounds a vertex's record and the start of its run, and the words that overwrite the bytes after them. */
   private static final int MAX_ENCODED_BYTES = 128;
 
   private final IndexReader reader;
@@ -43,6 +45,12 @@ public final class VertexRepeater {
   // By the position in the batch.
   private final long[] slots = new long[BATCH_SIZE];
   private final long[] records = new long[BATCH_SIZE];
+
+  /** The names and types of the last row's returned properties, or {@link #NO_SHAPE}. */
+  private long shape;
+
+  /** The size of the last row's fields in its vertex. */
+  private int detailBytes;
 
   public VertexRepeater(IndexReader reader, CompactWriter output) {
     this.reader = reader;
@@ -76,6 +84,8 @@ public final class VertexRepeater {
         RepeatedParts.VERTEX
             | (long) fieldNumber << Integer.SIZE
             | (listedMasks == null ? 0 : 1L << 40);
+    int runIdStart = -1;
+    long runShape = NO_SHAPE;
     int position = start;
     for (; position < end; position++) {
       long slot = slots[position];
@@ -85,83 +95,76 @@ public final class VertexRepeater {
       if (kind == KIND_NONE || labelSize == 0) {
         break;
       }
-      int maxDetailBytes = MAX_VERTEX_BYTES - labelSize - HEADER_BYTES - PackedKeys.MAX_TEXT_BYTES;
-      long shape =
-          listedMasks == null ? 0 : computeShape(records[position], listedMasks, maxDetailBytes);
-      int distance =
-          shape == NO_SHAPE || maxDetailBytes < 0
-              ? 0
-              : writer.findPart(offset, descriptor | idStart, shape);
-      if (distance == 0) {
+      int keyBytes = kind == KIND_UUID ? 2 * Long.BYTES : Long.BYTES;
+      // The values go after the key, so they overwrite nothing if the vertex is no record.
+      int recordEnd = writeDetails(records[position], listedMasks, array, offset - 1 + keyBytes);
+      int length = labelSize + HEADER_BYTES + CompactFormat.getTextLength(kind) + detailBytes;
+      if (shape == NO_SHAPE || length > MAX_VERTEX_BYTES) {
         break;
       }
-      offset = writer.endSequence(array, offset, 2 * HEADER_BYTES + labelSize, distance);
-      offset =
-          writer.appendIdentifier(
-              array, offset, kind, UnsafeApi.getLong(slot + 2), UnsafeApi.getLong(slot + 10));
-      if (listedMasks != null) {
-        offset = writeDetails(records[position], listedMasks, distance, array, offset);
+      if (idStart != runIdStart || shape != runShape) {
+        int distance = writer.findPart(offset, descriptor | idStart, shape);
+        if (distance == 0) {
+          break;
+        }
+        runIdStart = idStart;
+        runShape = shape;
+        offset = writer.beginRun(array, offset, CompactFormat.ELEMENT_VERTEX, kind, distance);
+        recordEnd = writeDetails(records[position], listedMasks, array, offset - 1 + keyBytes);
       }
+      PackedKeys.setIdentifier(
+          array, offset - 1, kind, UnsafeApi.getLong(slot + 2), UnsafeApi.getLong(slot + 10));
+      offset = writer.endRecord(array, recordEnd, HEADER_BYTES + length);
     }
     writer.getLiterals().truncate(offset);
     return position;
   }
 
-  /** Returns what determines the bytes around a row's values and version, or {@link #NO_SHAPE}. */
-  private long computeShape(long record, int[] listedMasks, int maxDetailBytes) {
+  /**
+   * Writes the values and the version of a row at {@code start}, and returns their end. Sets {@link
+   * #shape} and {@link #detailBytes}.
+   */
+  private int writeDetails(long record, int @Nullable [] listedMasks, byte[] array, int start) {
+    if (listedMasks == null) {
+      shape = 0;
+      detailBytes = 0;
+      return start;
+    }
+    shape = NO_SHAPE;
     long row = StoredRows.findRow(record);
     if (row == 0) {
-      return NO_SHAPE;
+      return start;
     }
-    int ordinal = UnsafeApi.getByte(row);
-    int[] sizes = nameSizes[ordinal];
-    long end = StoredRows.getRowEnd(record);
-    int size = StoredRows.getVarintSize(row + 1);
-    long shape = size;
-    int detailBytes = HEADER_BYTES + 1 + size;
-    int propertyCount = 0;
-    for (long entry = row + 1 + size; size <= Long.BYTES && entry < end; entry += 2 + size) {
-      int index = UnsafeApi.getByte(entry);
-      size = StoredRows.getValueSize(entry + 1);
-      if ((listedMasks[ordinal] >>> index & 1) != 0) {
-        // A tag has 7 bits, a size 4, and an index 5.
-        shape = shape << SHAPE_BITS_PER_PROPERTY | UnsafeApi.getByte(entry + 1) << 9 | size << 5;
-        shape |= index;
-        detailBytes += HEADER_BYTES + sizes[index] + 1 + size;
-        propertyCount++;
-      }
-    }
-    return size > Long.BYTES || propertyCount > MAX_PROPERTY_COUNT || detailBytes > maxDetailBytes
-        ? NO_SHAPE
-        : shape;
-  }
-
-  private int writeDetails(long record, int[] listedMasks, int distance, byte[] array, int start) {
-    long row = StoredRows.findRow(record);
     int ordinal = UnsafeApi.getByte(row);
     int[] sizes = nameSizes[ordinal];
     long end = StoredRows.getRowEnd(record);
     int versionSize = StoredRows.getVarintSize(row + 1);
+    int size = versionSize;
     int offset = start;
-    int sharedBytes = HEADER_BYTES;
-    for (long entry = row + 1 + versionSize; entry < end; ) {
+    int byteCount = HEADER_BYTES + 1 + versionSize;
+    int propertyCount = 0;
+    long types = 0;
+    for (long entry = row + 1 + size; size <= Long.BYTES && entry < end; entry += 2 + size) {
       int index = UnsafeApi.getByte(entry);
-      int size = StoredRows.getValueSize(entry + 1);
+      size = StoredRows.getValueSize(entry + 1);
       if ((listedMasks[ordinal] >>> index & 1) != 0) {
-        sharedBytes += HEADER_BYTES + sizes[index] + 1;
-        offset = output.endSequence(array, offset, sharedBytes, distance);
+        if (++propertyCount > MAX_PROPERTY_COUNT) {
+          return start;
+        }
+        // A tag has 7 bits and is not 0, and an index has 5.
+        types = types << SHAPE_BITS_PER_PROPERTY | UnsafeApi.getByte(entry + 1) << 5 | index;
+        byteCount += HEADER_BYTES + sizes[index] + 1 + size;
         ShortRanges.setLong(array, offset, UnsafeApi.getLong(entry + 2));
         offset += size;
-        sharedBytes = 0;
       }
-      entry += 2 + size;
     }
-    if (sharedBytes > 0) {
-      offset = output.endSequence(array, offset, sharedBytes, distance);
+    if (size > Long.BYTES) {
+      return start;
     }
-    array[offset] = Vertex.VERSION_FIELD_NUMBER << 3;
-    ShortRanges.setLong(array, offset + 1, UnsafeApi.getLong(row + 1));
-    return offset + 1 + versionSize;
+    ShortRanges.setLong(array, offset, UnsafeApi.getLong(row + 1));
+    shape = types;
+    detailBytes = byteCount;
+    return offset + versionSize;
   }
 
   private static int[] getNameSizes(IndexedLabel label) {

@@ -6,6 +6,7 @@ import io.raftgraph.graph.store.KeyCodec;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.store.Varints;
 import io.raftgraph.index.result.CompactWriter;
+import io.raftgraph.index.result.PackedKeys;
 import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.Arrays;
@@ -167,6 +168,10 @@ public final class DictionaryCursor {
     output.writeKey(storedId.array(), getKeyOffset());
   }
 
+  public void writeRecordKey(WireWriter record) {
+    PackedKeys.writeRecordKey(storedId.array(), getKeyOffset(), record);
+  }
+
   public Slice getEncodedId(int vertex) {
     writeEncodedId(vertex, idBuffer.clear());
     return id.wrap(idBuffer);
@@ -228,7 +233,7 @@ public final class DictionaryCursor {
     return size;
   }
 
-  private int getSymbol() {
+  public int getSymbol() {
     return Byte.toUnsignedInt(storedId.array()[0]);
   }
 

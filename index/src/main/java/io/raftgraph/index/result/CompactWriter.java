@@ -1,8 +1,9 @@
 package io.raftgraph.index.result;
 
+import static io.raftgraph.protocol.compact.CompactFormat.ELEMENT_SHIFT;
 import static io.raftgraph.protocol.compact.CompactFormat.KIND_NONE;
+import static io.raftgraph.protocol.compact.CompactFormat.KIND_RUN;
 import static io.raftgraph.protocol.compact.CompactFormat.KIND_SHIFT;
-import static io.raftgraph.protocol.compact.CompactFormat.KIND_UUID;
 import static io.raftgraph.protocol.compact.CompactFormat.LITERAL_COUNT_MASK;
 import static io.raftgraph.protocol.compact.CompactFormat.MAX_DISTANCE;
 import static io.raftgraph.protocol.compact.CompactFormat.MAX_MATCH_LENGTH;
@@ -52,6 +53,9 @@ public final class CompactWriter {
   /** The distance times 256 plus the length. */
   private int previousMatch;
 
+  /** The offset of the number of records in the last run. */
+  private int recordCountOffset;
+
   private boolean isEnabled;
 
   public CompactWriter(WireWriter output) {
@@ -78,6 +82,15 @@ public final class CompactWriter {
     if (enabled && literalStart == 0) {
       insertFirstToken();
     }
+  }
+
+  public boolean isEnabled() {
+    return isEnabled;
+  }
+
+  /** Returns whether this writer has been enabled since the message began. */
+  public boolean isCompact() {
+    return literalStart != 0;
   }
 
   public WireWriter getLiterals() {
@@ -155,7 +168,7 @@ public final class CompactWriter {
   }
 
   /** Ends the literals with a match, whose length and distance may be 0, and returns the end. */
-  public int endSequence(byte[] array, int end, int length, int distance) {
+  private int endSequence(byte[] array, int end, int length, int distance) {
     int token = literalStart - 1;
     int literalCount = end - literalStart;
     int offset = literalCount < LITERAL_COUNT_MASK ? end : insertLiteralCount(array, literalCount);
@@ -178,20 +191,54 @@ public final class CompactWriter {
    *
    * @param first with {@code second}, the words after the header of the stored key
    */
-  public int appendIdentifier(byte[] array, int end, int kind, long first, long second) {
+  private int appendIdentifier(byte[] array, int end, int kind, long first, long second) {
     array[previousToken] |= (byte) (kind << KIND_SHIFT);
     previousToken = -1;
-    int byteCount = Long.BYTES;
-    if (kind == KIND_UUID) {
-      ShortRanges.setLong(array, end - 1 + Long.BYTES, PackedKeys.convertUuidHalf(second));
-      ShortRanges.setLong(array, end - 1, PackedKeys.convertUuidHalf(first));
-      byteCount += Long.BYTES;
-    } else {
-      ShortRanges.setLong(array, end - 1, PackedKeys.convertDigits(first));
-    }
+    int byteCount = PackedKeys.setIdentifier(array, end - 1, kind, first, second);
     positionDelta += CompactFormat.getTextLength(kind) - byteCount;
     literalStart = end + byteCount;
     return end + byteCount;
+  }
+
+  /**
+   * Starts a run of copies of the field {@code distance} bytes earlier, and returns the end. A
+   * record begins one byte before the end, which was reserved for the next token.
+   */
+  public int beginRun(byte[] array, int end, int element, int keyKind, int distance) {
+    int start = endSequence(array, end, 0, 0) - 1;
+    array[previousToken] |= (byte) (KIND_RUN << KIND_SHIFT);
+    previousToken = -1;
+    ShortRanges.setLong(array, start, distance << Byte.SIZE | element << ELEMENT_SHIFT | keyKind);
+    recordCountOffset = start + 3;
+    positionDelta -= 4;
+    literalStart += 4;
+    return literalStart;
+  }
+
+  /** Like {@link #beginRun(byte[], int, int, int, int)}, for records whose keys name their form. */
+  public void beginRun(int element, int distance) {
+    int end = output.reserve(MAX_SEQUENCE_BYTES);
+    output.truncate(beginRun(output.array(), end, element, KIND_NONE, distance));
+  }
+
+  /** Returns the buffer for the next record of the run, which nothing else may have followed. */
+  public WireWriter beginRecord() {
+    output.truncate(literalStart - 1);
+    return output;
+  }
+
+  /** Ends the record after {@link #beginRecord}, which decodes to {@code fieldBytes}. */
+  public void endRecord(int fieldBytes) {
+    int recordEnd = output.reserve(1);
+    endRecord(output.array(), recordEnd, fieldBytes);
+  }
+
+  /** Adds the bytes before {@code recordEnd} to the run as a record, and returns the end. */
+  public int endRecord(byte[] array, int recordEnd, int fieldBytes) {
+    array[recordCountOffset]++;
+    positionDelta += fieldBytes - (recordEnd + 1 - literalStart);
+    literalStart = recordEnd + 1;
+    return recordEnd + 1;
   }
 
   private void insertFirstToken() {

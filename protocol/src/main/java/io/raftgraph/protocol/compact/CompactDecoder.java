@@ -3,6 +3,7 @@ package io.raftgraph.protocol.compact;
 import static io.raftgraph.protocol.compact.CompactFormat.INT;
 import static io.raftgraph.protocol.compact.CompactFormat.KIND_HEX;
 import static io.raftgraph.protocol.compact.CompactFormat.KIND_NONE;
+import static io.raftgraph.protocol.compact.CompactFormat.KIND_RUN;
 import static io.raftgraph.protocol.compact.CompactFormat.KIND_SHIFT;
 import static io.raftgraph.protocol.compact.CompactFormat.KIND_UUID;
 import static io.raftgraph.protocol.compact.CompactFormat.LITERAL_COUNT_MASK;
@@ -19,6 +20,12 @@ import io.raftgraph.protocol.wire.WireReader;
 public final class CompactDecoder {
   /** Short copies are rounded up to this size, which avoids a call and its branches. */
   static final int SHORT_COPY_BYTES = 2 * Long.BYTES;
+
+  /** The bytes after a result that decoding may overwrite. */
+  static final int PADDING_BYTES = RunDecoder.MAX_VALUE_BYTES;
+
+  private static final ThreadLocal<RunDecoder> RUN_DECODERS =
+      ThreadLocal.withInitial(RunDecoder::new);
 
   private byte[] output = new byte[0];
 
@@ -38,14 +45,14 @@ public final class CompactDecoder {
     if (decodedLength > CompactEncoder.MAX_INPUT_BYTES) {
       throw new MalformedDataException("a compact result declares " + decodedLength + " bytes");
     }
-    if (output.length < decodedLength + SHORT_COPY_BYTES) {
-      output = new byte[2 * decodedLength + SHORT_COPY_BYTES];
+    if (output.length < decodedLength + PADDING_BYTES) {
+      output = new byte[2 * decodedLength + PADDING_BYTES];
     }
     decodeSequences(reader, output, decodedLength);
     return decodedLength;
   }
 
-  /** {@code target} must have {@link #SHORT_COPY_BYTES} after {@code decodedLength}. */
+  /** {@code target} must have {@link #PADDING_BYTES} after {@code decodedLength}. */
   static void decodeSequences(WireReader reader, byte[] target, int decodedLength) {
     byte[] input = reader.array();
     int size = 0;
@@ -72,7 +79,9 @@ public final class CompactDecoder {
       }
       copyBytes(input, literalOffset, target, size, literalCount);
       copyBytes(target, matchStart - distance, target, matchStart, matchLength);
-      if (kind != KIND_NONE) {
+      if (kind == KIND_RUN) {
+        end = RUN_DECODERS.get().decodeRun(reader, target, matchEnd, decodedLength);
+      } else if (kind != KIND_NONE) {
         unpackIdentifier(kind, reader, target, matchEnd);
       }
       size = end;
@@ -84,7 +93,7 @@ public final class CompactDecoder {
   }
 
   /** May overwrite up to {@link #SHORT_COPY_BYTES} from {@code to} on. */
-  private static void copyBytes(byte[] source, int from, byte[] target, int to, int length) {
+  static void copyBytes(byte[] source, int from, byte[] target, int to, int length) {
     if (length <= SHORT_COPY_BYTES && from + SHORT_COPY_BYTES <= source.length) {
       long first = (long) LONG.get(source, from);
       long second = (long) LONG.get(source, from + Long.BYTES);
@@ -95,7 +104,7 @@ public final class CompactDecoder {
     }
   }
 
-  private static void unpackIdentifier(int kind, WireReader reader, byte[] target, int start) {
+  static void unpackIdentifier(int kind, WireReader reader, byte[] target, int start) {
     long first = reader.readLong();
     LONG.set(target, start, formatDigits(first));
     if (kind == KIND_HEX) {

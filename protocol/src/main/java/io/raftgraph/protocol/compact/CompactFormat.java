@@ -18,6 +18,27 @@ import java.nio.ByteOrder;
  * A sequence appends its literals, then {@code length} bytes that begin {@code distance} bytes
  * earlier, then its identifier. With {@code repeatsMatch}, length and distance are those of the
  * previous sequence. The length may be 0, and the distance is never below it.
+ *
+ * <p>A client that accepts runs may get one in place of an identifier:
+ *
+ * <pre>
+ * run       = element:6 keyKind:2 distance:u16 count:u8 record*
+ * key       = identifier, if keyKind is not KIND_NONE
+ *           | length:u8 bytes | (127 + length):u8 digits:6* | (192 + kind):u8 identifier
+ * </pre>
+ *
+ * Each record appends a copy of the template, which is the field that begins {@code distance} bytes
+ * before the run. It replaces these values, which it holds in the order of the template:
+ *
+ * <ul>
+ *   <li>the key of a vertex, of an edge, and of the edge's end that is not its owner, as a key;
+ *   <li>each property's value and the version, as in protobuf but without their tags;
+ *   <li>an edge's timestamp and each field of a shard read, as the zigzag varint of its difference
+ *       from the previous record, or from 0 in the first.
+ * </ul>
+ *
+ * A record has at most 16 values, each of up to 127 bytes. The lengths around them follow from their
+ * sizes, and must take as many bytes as in the template, at most two.
  */
 public final class CompactFormat {
   public static final int LITERAL_COUNT_MASK = 31;
@@ -33,6 +54,25 @@ public final class CompactFormat {
 
   /** 16 lowercase hexadecimal digits, packed into 8 bytes. */
   public static final int KIND_HEX = 2;
+
+  public static final int KIND_RUN = 3;
+  public static final int MAX_RECORD_COUNT = 255;
+  public static final int ELEMENT_SHIFT = 2;
+  public static final int ELEMENT_VERTEX = 0;
+
+  /** An edge whose source is that of the template. */
+  public static final int ELEMENT_OUT_EDGE = 1;
+
+  /** An edge whose target is that of the template. */
+  public static final int ELEMENT_IN_EDGE = 2;
+
+  public static final int ELEMENT_SHARD_READ = 3;
+
+  /** The first byte of a key of one character of {@code [-0-9A-Z_a-z]}, numbered in that order. */
+  public static final int KEY_BASE64 = 128;
+
+  /** Plus a kind: the first byte of a key that is an identifier. */
+  public static final int KEY_IDENTIFIER = 192;
 
   static final int UUID_LENGTH = 36;
   static final int HEX_LENGTH = 16;

@@ -30,7 +30,7 @@ public record CompactMessage(byte[] sequences, int length, int decodedLength) {
 
   /** Returns a new array whose first {@link #decodedLength} bytes are the message. */
   public byte[] decode() {
-    byte[] message = new byte[decodedLength + CompactDecoder.SHORT_COPY_BYTES];
+    byte[] message = new byte[decodedLength + CompactDecoder.PADDING_BYTES];
     CompactDecoder.decodeSequences(new WireReader(sequences, 0, length), message, decodedLength);
     return message;
   }

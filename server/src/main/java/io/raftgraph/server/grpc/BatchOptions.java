@@ -8,10 +8,11 @@ import io.raftgraph.protocol.ResponseSizeHeader;
 /**
  * What the client of a batch stream has chosen in its headers.
  *
+ * @param acceptsRuns if false, the index's results are decoded, and compacted again without runs
  * @param hasEncoding whether its messages may be compressed
  */
 record BatchOptions(
-    int maxMessageBytes, boolean isRackLocal, boolean acceptsCompactResults, boolean hasEncoding) {
+    int maxMessageBytes, boolean isRackLocal, boolean acceptsCompactResults, boolean acceptsRuns, boolean hasEncoding) {
   private static final Metadata.Key<String> ENCODING =
       Metadata.Key.of("grpc-encoding", Metadata.ASCII_STRING_MARSHALLER);
 
@@ -20,6 +21,7 @@ record BatchOptions(
         ResponseSizeHeader.parseLimit(headers),
         RackLocalHeader.isSet(headers),
         CompactResultsHeader.isSet(headers),
+        CompactResultsHeader.acceptsRuns(headers),
         headers.containsKey(ENCODING));
   }
 }

@@ -234,7 +234,7 @@ final class BatchWorker {
 
     @Override
     protected boolean acceptsCompactResponse() {
-      return options.acceptsCompactResults();
+      return options.acceptsRuns();
     }
 
     @Override

@@ -204,7 +204,7 @@ public final class IndexSession {
    * content of {@link #getResponse}. Either is valid until the next read.
    */
   public @Nullable CompactMessage finishResponse() {
-    shards.writeShardReads(response);
+    shards.writeShardReads(compactResponse);
     addProfileSample(0);
     QueryExecution.writeSummary(isTruncated, budget.getExaminedEdgeCount(), profiler, response);
     response.writeVarintField(TraverseResponse.ANSWERED_BY_INDEX_FIELD_NUMBER, 1);
