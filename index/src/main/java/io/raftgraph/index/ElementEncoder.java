@@ -100,7 +100,13 @@ public final class ElementEncoder {
     if (repeater.tryRepeatEdge(
         edge,
         new EdgeRepeater.EdgeField(
-            fieldNumber, getFieldSize(length), owner, isIncoming, neighborBytes, keyLength, version))) {
+            fieldNumber,
+            getFieldSize(length),
+            owner,
+            isIncoming,
+            neighborBytes,
+            keyLength,
+            version))) {
       return;
     }
     writeFieldHeader(fieldNumber, length);

@@ -122,7 +122,8 @@ final class SelectedProperties {
     int[] source = items;
     for (int item = 0; item < itemEnd; item += INTS_PER_ITEM) {
       offset =
-          ShortRanges.appendRange(array, source[item + 1] + 1, source[item + 2] - 1, target, offset);
+          ShortRanges.appendRange(
+              array, source[item + 1] + 1, source[item + 2] - 1, target, offset);
     }
     record.truncate(offset);
   }

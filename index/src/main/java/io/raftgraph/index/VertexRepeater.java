@@ -18,9 +18,9 @@ import org.agrona.UnsafeApi;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes each vertex as a record of a run, which has only its key, values and
- * version. {@link ElementEncoder} writes the first of each shape, and all vertices that are not
- * short or whose key has no packed form. Reusable, by the thread of its reader.
+ * Writes each vertex as a record of a run, which has only its key, values and version. {@link
+ * ElementEncoder} writes the first of each shape, and all vertices that are not short or whose key
+ * has no packed form. Reusable, by the thread of its reader.
  */
 public final class VertexRepeater {
   public static final int BATCH_SIZE = RecordPrefetcher.BATCH_SIZE;
@@ -33,7 +33,10 @@ public final class VertexRepeater {
   private static final int MAX_PROPERTY_COUNT = 5;
   private static final long NO_SHAPE = -1;
 
-  /** Bounds a vertex's record and the start of its run, and the words that overwrite the bytes after them. */
+  /**
+   * Bounds a vertex's record and the start of its run, and the words that overwrite the bytes after
+   * them.
+   */
   private static final int MAX_ENCODED_BYTES = 128;
 
   private final IndexReader reader;

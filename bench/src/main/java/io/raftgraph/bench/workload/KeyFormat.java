@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
-import java.util.Arrays;
 import java.util.UUID;
 
 /**
@@ -29,6 +28,7 @@ public enum KeyFormat {
       "0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz".getBytes(UTF_8);
   private static final byte[] BASE62_VALUES = new byte[256];
   private static final int PAYMENT_FILLER_OFFSET = 14;
+  private static final long LOW_NIBBLES = 0x0f0f0f0f0f0f0f0fL;
 
   static {
     for (byte value = 0; value < BASE62_DIGITS.length; value++) {
@@ -93,16 +93,26 @@ public enum KeyFormat {
     long second = readGroups(source, offset + 8);
     long third = readGroups(source, offset + 18);
     long fourth = (long) BIG_ENDIAN_LONG.get(source, offset + 28);
-    long high = (Keys.parseEightDigits(first) << 32) | Keys.parseEightDigits(second);
-    long key =
-        (high & ~0xffffL) | ((high & 0xfff) << 4) | ((Keys.parseEightDigits(third) >>> 26) & 15);
-    long low = getUuidLowBits(key);
+    long high = packDigits(first) << 32 | packDigits(second);
+    long low = packDigits(third) << 32 | packDigits(fourth);
+    long key = (high & ~0xffffL) | ((high & 0xfff) << 4) | ((low >>> 58) & 15);
     long difference =
-        (first ^ formatEightDigits(key >>> 32))
-            | (second ^ formatEightDigits(getUuidHighBits(key)))
-            | (third ^ formatEightDigits(low >>> 32))
-            | (fourth ^ formatEightDigits(low));
+        (high ^ getUuidHighBits(key))
+            | (low ^ getUuidLowBits(key))
+            | (first ^ formatNibbles(parseNibbles(first)))
+            | (second ^ formatNibbles(parseNibbles(second)))
+            | (third ^ formatNibbles(parseNibbles(third)))
+            | (fourth ^ formatNibbles(parseNibbles(fourth)));
     return difference == 0 ? key : 0;
+  }
+
+  private static long packDigits(long digits) {
+    return Long.compress(parseNibbles(digits), LOW_NIBBLES);
+  }
+
+  /** Replaces each digit by its value, and any other byte by an arbitrary value below 16. */
+  private static long parseNibbles(long digits) {
+    return ((digits & LOW_NIBBLES) + 9 * ((digits >>> 6) & 0x0101010101010101L)) & LOW_NIBBLES;
   }
 
   /** Writes eight {@code digits} as {@code -0123-4567}. */
@@ -123,10 +133,10 @@ public enum KeyFormat {
 
   /** Returns the hexadecimal digits of the lower half of {@code bits}, one in each byte. */
   private static long formatEightDigits(long bits) {
-    long value = bits & 0xffffffffL;
-    value = (value | (value << 16)) & 0x0000ffff0000ffffL;
-    value = (value | (value << 8)) & 0x00ff00ff00ff00ffL;
-    value = (value | (value << 4)) & 0x0f0f0f0f0f0f0f0fL;
+    return formatNibbles(Long.expand(bits, LOW_NIBBLES));
+  }
+
+  private static long formatNibbles(long value) {
     return value
         + 0x3030303030303030L
         + ('a' - '9' - 1) * (((value + 0x0606060606060606L) >>> 4) & 0x0101010101010101L);
@@ -151,13 +161,9 @@ public enum KeyFormat {
       key = 62 * key + BASE62_VALUES[source[offset + index] & 0xff];
     }
     boolean isValid =
-        Arrays.equals(
-            source,
-            offset,
-            offset + PAYMENT_PREFIX.length,
-            PAYMENT_PREFIX,
-            0,
-            PAYMENT_PREFIX.length);
+        source[offset] == PAYMENT_PREFIX[0]
+            && source[offset + 1] == PAYMENT_PREFIX[1]
+            && source[offset + 2] == PAYMENT_PREFIX[2];
     long filler = FILLERS.getLong(key);
     for (int index = PAYMENT_FILLER_OFFSET; index < PAYMENT_ID.length; index++, filler *= 62) {
       isValid &= source[offset + index] == getLeadingDigit(filler);

@@ -37,8 +37,8 @@ import java.nio.ByteOrder;
  *       from the previous record, or from 0 in the first.
  * </ul>
  *
- * A record has at most 16 values, each of up to 127 bytes. The lengths around them follow from their
- * sizes, and must take as many bytes as in the template, at most two.
+ * A record has at most 16 values, each of up to 127 bytes. The lengths around them follow from
+ * their sizes, and must take as many bytes as in the template, at most two.
  */
 public final class CompactFormat {
   public static final int LITERAL_COUNT_MASK = 31;

@@ -73,7 +73,8 @@ final class RunDecoder {
    */
   int decodeRun(WireReader input, byte[] target, int start, int limit) {
     int header = input.readByte();
-    int templateStart = start - Short.toUnsignedInt((short) SHORT.get(input.array(), input.skip(2)));
+    int templateStart =
+        start - Short.toUnsignedInt((short) SHORT.get(input.array(), input.skip(2)));
     int recordCount = input.readByte();
     int element = header >>> ELEMENT_SHIFT;
     int keyKind = header & ((1 << ELEMENT_SHIFT) - 1);

@@ -26,7 +26,8 @@ class RunDecoderTest {
       WireWriter encoding = new WireWriter().writeVarint(createResult().size());
       CompactFormat.writeLiterals(field, 0, field.length, encoding);
       return encoding
-          .writeByte(CompactFormat.KIND_RUN << CompactFormat.KIND_SHIFT | CompactFormat.REPEATS_MATCH)
+          .writeByte(
+              CompactFormat.KIND_RUN << CompactFormat.KIND_SHIFT | CompactFormat.REPEATS_MATCH)
           .writeRaw(HexFormat.of().parseHex(header))
           .writeByte(field.length)
           .writeByte(0)

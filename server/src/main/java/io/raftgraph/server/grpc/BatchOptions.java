@@ -12,7 +12,11 @@ import io.raftgraph.protocol.ResponseSizeHeader;
  * @param hasEncoding whether its messages may be compressed
  */
 record BatchOptions(
-    int maxMessageBytes, boolean isRackLocal, boolean acceptsCompactResults, boolean acceptsRuns, boolean hasEncoding) {
+    int maxMessageBytes,
+    boolean isRackLocal,
+    boolean acceptsCompactResults,
+    boolean acceptsRuns,
+    boolean hasEncoding) {
   private static final Metadata.Key<String> ENCODING =
       Metadata.Key.of("grpc-encoding", Metadata.ASCII_STRING_MARSHALLER);
 

@@ -66,7 +66,11 @@ class CompactResultsIT {
     cluster =
         TestCluster.start(
             directory,
-            options -> options.setNodeCount(1).setShardCount(8).putSetting("node.traversal_index", "true"));
+            options ->
+                options
+                    .setNodeCount(1)
+                    .setShardCount(8)
+                    .putSetting("node.traversal_index", "true"));
     writeNeighbors(new Random(1));
     for (Direction direction : List.of(Direction.OUT, Direction.IN)) {
       TraverseRequest base = createRequest(direction);
@@ -155,7 +159,8 @@ class CompactResultsIT {
           Mutations.putEdge(
               isUniform ? HUB : neighbor, "e", isUniform ? neighbor : HUB, key, properties)
               .toBuilder();
-      edge.getPutEdgeBuilder().setTimestampMs((1L << 40) + (random.nextLong(1L << 40) >> random.nextInt(40)));
+      edge.getPutEdgeBuilder()
+          .setTimestampMs((1L << 40) + (random.nextLong(1L << 40) >> random.nextInt(40)));
       puts.add(edge.build());
     }
     cluster.getClient().write(puts.toArray(Mutation[]::new));
@@ -188,14 +193,15 @@ class CompactResultsIT {
                           stream, List.of(BatchCall.newBuilder().setTraverse(request)))
                       .getFirst()
                       .getCompact(),
-              compact ->
-                  !compact.isEmpty()
-                      && isAnsweredByIndex(decodeResult(compact)));
+              compact -> !compact.isEmpty() && isAnsweredByIndex(decodeResult(compact)));
     }
   }
 
   private static boolean isAnsweredByIndex(byte[] response) {
-    return new Slice().wrap(response, 0, response.length).parseMessage(TraverseResponse.parser()).getAnsweredByIndex();
+    return new Slice()
+        .wrap(response, 0, response.length)
+        .parseMessage(TraverseResponse.parser())
+        .getAnsweredByIndex();
   }
 
   private static byte[] decodeResult(ByteString compact) {
