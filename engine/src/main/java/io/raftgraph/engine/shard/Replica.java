@@ -6,6 +6,7 @@ import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.RecoveryPlans;
 import io.raftgraph.graph.state.Evaluator;
 import io.raftgraph.graph.state.ShardState;
+import io.raftgraph.graph.store.GraphStore;
 import io.raftgraph.graph.store.MissingPages;
 import io.raftgraph.protocol.v1.RepairProgress;
 import io.raftgraph.raft.Configuration;
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Replica {
   private static final long READ_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
+
+  /** A busy replica defers mutations once no other loop has tried to read it for this long. */
+  private static final long DEFERRAL_DELAY_NS = TimeUnit.SECONDS.toNanos(10);
 
   private final Replicas replicas;
   private final EngineLoop loop;
@@ -46,6 +50,7 @@ public final class Replica {
   private AppliedState applied;
   private @Nullable RepairProgress repairProgress;
   private @Nullable RetainedFiles retainedFiles;
+  private long deferralStartNs = Long.MIN_VALUE;
   private boolean isFlushRequested;
   private boolean isClosed;
 
@@ -355,6 +360,21 @@ public final class Replica {
       }
       markActiveUnlessQuiescent();
     }
+    if (!isClosed) {
+      runOrQuarantine(this::updateDeferral);
+    }
+  }
+
+  /** An apply loads missing pages in advance, which a deferred mutation could not rely on. */
+  private void updateDeferral() {
+    GraphStore graph = getState().getGraph();
+    if (graph.pollSharedReadAttempt()) {
+      deferralStartNs = loop.getNowNs() + DEFERRAL_DELAY_NS;
+    }
+    graph.setDefersMutations(
+        loop.getNowNs() >= deferralStartNs
+            && loop.getNode().getPlatform().isBusy()
+            && !isPartiallyCached());
   }
 
   void onDurable(long position) {

@@ -97,7 +97,8 @@ public final class EdgeCursor implements PropertySource {
       Slice edgeNeighbor,
       Slice edgeKey) {
 
-    openList(source, vertex, direction, label, Long.MIN_VALUE);
+    view = source;
+    locateList(vertex, direction, label);
     finished = true;
     EdgeRecord found =
         reader.findIdentity(positionEncoder.encodePosition(source, 0, edgeNeighbor, edgeKey));
@@ -211,6 +212,8 @@ public final class EdgeCursor implements PropertySource {
 
   private void openList(
       GraphView source, Slice vertex, EdgeDirection direction, Slice label, long fromMs) {
+    // Otherwise a lookup of a neighbor could apply the queue during a run.
+    source.applyQueue();
     this.fromMs = fromMs;
     view = source;
     started = false;

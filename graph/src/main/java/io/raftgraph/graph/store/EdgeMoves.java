@@ -49,13 +49,13 @@ public final class EdgeMoves {
   public void setLogIndex(long index) {
     logIndex = index;
     firstLogIndex = Math.min(firstLogIndex, index);
-    indexMoves();
+    indexMoves(index);
   }
 
-  /** Assigns the last applied entry to the moves that have no log index yet. */
-  private void indexMoves() {
+  /** Assigns {@code index} to the moves that have no log index yet. */
+  void indexMoves(long index) {
     for (; indexedMoveCount < totalMoveCount; indexedMoveCount++) {
-      moves[getOffset(indexedMoveCount) + LOG_INDEX] = logIndex;
+      moves[getOffset(indexedMoveCount) + LOG_INDEX] = index;
     }
   }
 
@@ -124,7 +124,7 @@ public final class EdgeMoves {
 
   /** Must be called after all mutations of an update are applied. */
   void finishUpdate() {
-    indexMoves();
+    indexMoves(logIndex);
     if (hasDeletions()) {
       // Map.clear would keep the capacity of the largest update.
       deletedTimestampsByEdgeHash = new HashMap<>();

@@ -26,6 +26,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 public final class GraphStore extends GraphView implements AutoCloseable {
   private final StoreLock lock = new StoreLock();
   private final MutationQueue queue;
+  private final Runnable drainTask = this::drainQueue;
   private final RowFinder rowFinder = new RowFinder();
   private final EdgeMoves edgeMoves = new EdgeMoves();
   private final WindowSummaries windowSummaries = new WindowSummaries(this);
@@ -34,8 +35,11 @@ public final class GraphStore extends GraphView implements AutoCloseable {
 
   private Snapshot snapshot;
 
-  /** Guarded by {@link #lock}. While it is set, the queue is empty between updates. */
+  /** Guarded by {@link #lock}. Other threads read only while it is set and the queue is empty. */
   private boolean isShared;
+
+  private boolean defersMutations;
+  private volatile boolean hasSharedReadAttempt;
 
   private long frozenGeneration;
   private long installedGeneration;
@@ -107,8 +111,7 @@ public final class GraphStore extends GraphView implements AutoCloseable {
     try {
       update.run();
       if ((isShared || edgeMoves.hasDeletions()) && lock.getWriteDepth() == 1) {
-        applyQueue();
-        edgeMoves.finishUpdate();
+        finishUpdate();
       }
     } catch (RuntimeException | Error e) {
       updateFailure =
@@ -120,6 +123,37 @@ public final class GraphStore extends GraphView implements AutoCloseable {
       lock.unlockWrite();
       threadState.collector = collector;
     }
+  }
+
+  private void finishUpdate() {
+    if (defersMutations && !hasSharedReadAttempt && !edgeMoves.hasDeletions()) {
+      queue.deferMutations(edgeMoves.getLogIndex());
+    } else {
+      applyQueue();
+    }
+    edgeMoves.finishUpdate();
+  }
+
+  /**
+   * Sets whether the queue of a shared store outlasts an update, so that the mutations of small
+   * updates share a batch and their cache misses overlap. A shared read fails while mutations are
+   * deferred, and suspends the deferral until {@link #pollSharedReadAttempt}. See
+   * journal/replica-cpu.md.
+   */
+  public void setDefersMutations(boolean isEnabled) {
+    defersMutations = isEnabled;
+    if (!isEnabled && isShared) {
+      applyQueue();
+    }
+  }
+
+  /** Returns whether {@link #tryBeginSharedRead} was called since the previous call of this. */
+  public boolean pollSharedReadAttempt() {
+    boolean hasAttempt = hasSharedReadAttempt;
+    if (hasAttempt) {
+      hasSharedReadAttempt = false;
+    }
+    return hasAttempt;
   }
 
   /**
@@ -151,14 +185,17 @@ public final class GraphStore extends GraphView implements AutoCloseable {
 
   /**
    * Lets the calling thread read with cursors of its own until {@link #endSharedRead}. Returns
-   * false if the store is not shared, is closed, has failed or is in a long update. Thread-safe,
-   * but not reentrant.
+   * false if the store is not shared, is closed, has failed, is in a long update or has
+   * deferred mutations. Thread-safe, but not reentrant.
    */
   public boolean tryBeginSharedRead() {
+    if (!hasSharedReadAttempt) {
+      hasSharedReadAttempt = true;
+    }
     if (!lock.tryLockRead()) {
       return false;
     }
-    if (!isShared || isClosed || updateFailure != null) {
+    if (!isShared || isClosed || updateFailure != null || queue.getSizeBytes() > 0) {
       lock.unlockRead();
       return false;
     }
@@ -281,7 +318,7 @@ public final class GraphStore extends GraphView implements AutoCloseable {
   @Override
   public void applyQueue() {
     if (queue.getSizeBytes() > 0) {
-      runUpdate(this::drainQueue);
+      runUpdate(drainTask);
     }
   }
 

@@ -15,6 +15,8 @@ import io.raftgraph.protocol.wire.WireWriter;
 final class MutationApplier {
   static final int BATCH_SIZE = EdgePrefetcher.MAX_LIST_COUNT;
 
+  private static final long[] NO_LOG_INDEXES = {};
+
   /** An applier keeps no state between calls. Sharing it among stores keeps it in the cache. */
   private static final ThreadLocal<MutationApplier> INSTANCES =
       ThreadLocal.withInitial(MutationApplier::new);
@@ -39,14 +41,32 @@ final class MutationApplier {
 
   /** Applies any number of whole mutations. Does not apply the queue of {@code store}. */
   static void applyMutations(GraphStore store, byte[] array, int offset, int length) {
+    applyMutations(store, array, offset, length, NO_LOG_INDEXES, 0);
+  }
+
+  /**
+   * Like the other {@code applyMutations}. The first {@code deferredCount} mutations are from
+   * earlier updates, whose indexes are in {@code logIndexes}.
+   */
+  static void applyMutations(
+      GraphStore store,
+      byte[] array,
+      int offset,
+      int length,
+      long[] logIndexes,
+      int deferredCount) {
     MutationApplier applier = INSTANCES.get();
     int end = offset + length;
+    int mutationIndex = 0;
     while (offset < end) {
       int batchEnd = applier.prefetchBatch(store, array, offset, end);
       for (int edgeIndex = 0; offset < batchEnd; ) {
         offset =
             applier.applyMutation(
                 store, array, offset, array[offset] == SET_VERTEX ? edgeIndex : edgeIndex++);
+        if (mutationIndex < deferredCount) {
+          store.getEdgeMoves().indexMoves(logIndexes[mutationIndex++]);
+        }
       }
     }
     store.getWindowSummaries().refreshTrees();

@@ -9,7 +9,11 @@ final class MutationQueue extends MutationEncoder {
   /** The vertex hash of each mutation, with the sign bit set if it changes the vertex's row. */
   private final int[] vertexHashes = new int[MutationApplier.BATCH_SIZE];
 
+  /** The log index of each of the first {@link #deferredCount} mutations. */
+  private final long[] logIndexes = new long[MutationApplier.BATCH_SIZE];
+
   private final GraphStore store;
+  private int deferredCount;
   private int count;
   private int sizeBytes;
 
@@ -55,15 +59,24 @@ final class MutationQueue extends MutationEncoder {
     return false;
   }
 
+  /** Keeps the mutations beyond the current update, which ends at {@code logIndex}. */
+  void deferMutations(long logIndex) {
+    while (deferredCount < count) {
+      logIndexes[deferredCount++] = logIndex;
+    }
+  }
+
   void applyMutations() {
     byte[] array = output.clear().array();
     int length = sizeBytes;
+    int indexedCount = deferredCount;
+    deferredCount = 0;
     count = 0;
     sizeBytes = 0;
     if (array.length > 2 * MAX_BYTES) {
       output = new WireWriter();
     }
     neighborLabel.release();
-    MutationApplier.applyMutations(store, array, 0, length);
+    MutationApplier.applyMutations(store, array, 0, length, logIndexes, indexedCount);
   }
 }
