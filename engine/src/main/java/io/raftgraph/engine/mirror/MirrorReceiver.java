@@ -27,6 +27,16 @@ final class MirrorReceiver {
 
   private record WaitingBatch(Caller caller, WireReader request) {}
 
+  private record BatchReply(Replica leader, Caller caller, boolean isAccepted) implements Runnable {
+    @Override
+    public void run() {
+      caller
+          .reply()
+          .writeVarint(BookmarkPositions.getAppliedPosition(leader))
+          .writeBoolean(isAccepted);
+    }
+  }
+
   private final Replica leader;
 
   private final ArrayDeque<WaitingBatch> waitingBatches = new ArrayDeque<>();
@@ -82,13 +92,6 @@ final class MirrorReceiver {
   private void acceptBatch(Replica leader, Caller caller, WireReader request) {
     boolean isAccepted =
         leader.getEvaluator().acceptMirrors(MirrorBatchHeader.decode(request), request);
-    LeaderCalls.awaitCommit(
-        leader,
-        caller,
-        () ->
-            caller
-                .reply()
-                .writeVarint(BookmarkPositions.getAppliedPosition(leader))
-                .writeBoolean(isAccepted));
+    LeaderCalls.awaitCommit(leader, caller, new BatchReply(leader, caller, isAccepted));
   }
 }

@@ -248,12 +248,28 @@ public final class Messenger {
       dropCounter.increment();
       return;
     }
-    long heapBytes = (long) batch.length + QUEUED_BATCH_OVERHEAD_BYTES;
-    queuedBytes.addAndGet(heapBytes);
-    loop.execute(
-        () -> {
-          queuedBytes.addAndGet(-heapBytes);
-          dispatch(senderNode, batch, 0, batch.length);
-        });
+    QueuedBatch queued = new QueuedBatch(senderNode, batch);
+    queuedBytes.addAndGet(queued.getHeapBytes());
+    loop.execute(queued);
+  }
+
+  private final class QueuedBatch implements Runnable {
+    private final int senderNode;
+    private final byte[] batch;
+
+    QueuedBatch(int senderNode, byte[] batch) {
+      this.senderNode = senderNode;
+      this.batch = batch;
+    }
+
+    long getHeapBytes() {
+      return (long) batch.length + QUEUED_BATCH_OVERHEAD_BYTES;
+    }
+
+    @Override
+    public void run() {
+      queuedBytes.addAndGet(-getHeapBytes());
+      dispatch(senderNode, batch, 0, batch.length);
+    }
   }
 }

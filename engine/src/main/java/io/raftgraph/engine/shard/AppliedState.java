@@ -36,6 +36,13 @@ import org.jspecify.annotations.Nullable;
 public final class AppliedState implements AutoCloseable {
   private static final SnapshotId NO_SNAPSHOT = new SnapshotId(0, 0);
 
+  private record EntryUpdate(AppliedState applied, LogEntry entry) implements Runnable {
+    @Override
+    public void run() {
+      applied.applyEntry(entry);
+    }
+  }
+
   private final ShardState state;
   private SnapshotId snapshotId;
   private long index;
@@ -200,7 +207,7 @@ public final class AppliedState implements AutoCloseable {
 
   /** Applies the next committed entry. */
   public void apply(LogEntry entry) {
-    state.getGraph().runUpdate(() -> applyEntry(entry));
+    state.getGraph().runUpdate(new EntryUpdate(this, entry));
   }
 
   private void applyEntry(LogEntry entry) {

@@ -19,6 +19,18 @@ public final class LeaderCalls {
 
   private static final int CALL_OVERHEAD_BYTES = 256;
 
+  private record CommitWaiter(Caller caller, Runnable onCommitted) implements Waiter {
+    @Override
+    public void onReady() {
+      onCommitted.run();
+    }
+
+    @Override
+    public void onAborted() {
+      caller.redirectAmbiguous();
+    }
+  }
+
   private LeaderCalls() {}
 
   /**
@@ -51,7 +63,7 @@ public final class LeaderCalls {
 
   /** Runs {@code onCommitted} when everything evaluated so far is applied. */
   public static void awaitCommit(Replica leader, Caller caller, Runnable onCommitted) {
-    leader.awaitCommit(Waiter.of(onCommitted, caller::redirectAmbiguous));
+    leader.awaitCommit(new CommitWaiter(caller, onCommitted));
   }
 
   /** Bounds the size of entries. Call it between units of work that need not be atomic. */

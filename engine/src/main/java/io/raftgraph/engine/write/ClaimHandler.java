@@ -16,6 +16,13 @@ import io.raftgraph.protocol.wire.WireWriter;
  * committed. The messages of feature level 1 have fields for votes, which are always 0.
  */
 final class ClaimHandler {
+  private record ClaimReply(Caller caller, boolean isReused) implements Runnable {
+    @Override
+    public void run() {
+      writeNoRound(caller.reply().writeBoolean(isReused));
+    }
+  }
+
   private final WriteAdmission admission;
   private final ShardWriteHandler writeHandler;
   private final DeferredClaims deferredClaims;
@@ -59,8 +66,7 @@ final class ClaimHandler {
 
   private void handleClaim(Replica leader, Caller caller, WireReader request) {
     boolean isReused = claimId(leader, RequestIdentity.decode(request));
-    LeaderCalls.awaitCommit(
-        leader, caller, () -> writeNoRound(caller.reply().writeBoolean(isReused)));
+    LeaderCalls.awaitCommit(leader, caller, new ClaimReply(caller, isReused));
   }
 
   /** The claim precedes the write in one log, so it needs no commit of its own. */

@@ -362,16 +362,24 @@ final class RequestIdClaims implements Topology.Listener {
 
     void sendCall(long deadlineNs) {
       isCallPending = true;
-      loop.getCalls()
-          .callLeader(
-              homeShard,
-              MessageType.CLAIM_ID,
-              deadlineNs,
-              ShardCall.of(this::writeRequest, this::onReply, this::onFailure));
+      loop.getCalls().callLeader(homeShard, MessageType.CLAIM_ID, deadlineNs, new Call());
     }
 
-    private void writeRequest(WireWriter output) {
-      ClaimHandler.writeClaim(identity, output);
+    private final class Call extends ShardCall {
+      @Override
+      protected void writeRequest(WireWriter output) {
+        ClaimHandler.writeClaim(identity, output);
+      }
+
+      @Override
+      protected void onReply(WireReader reply) {
+        Claim.this.onReply(reply);
+      }
+
+      @Override
+      protected void onFailure(ErrorDetail error) {
+        Claim.this.onFailure(error);
+      }
     }
 
     private void onTimer() {

@@ -34,6 +34,7 @@ import io.raftgraph.storage.file.CorruptFileException;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Deduplicates and evaluates the parts of requests that reach the leaders of one loop. */
@@ -45,6 +46,14 @@ final class ShardWriteHandler {
 
   /** Logged time that is further ahead of cluster time results from a clock error, and is reset. */
   private static final long MAX_SKEW_MS = 2 * ClusterClock.TOLERANCE_MS;
+
+  private record RequestCharge(ChangeBudget.Account account, BitSet targetShards)
+      implements IntConsumer {
+    @Override
+    public void accept(int stagedBytes) {
+      account.chargeRequest(targetShards, stagedBytes);
+    }
+  }
 
   private final EngineLoop loop;
   private final ClusterClock clock;
@@ -278,7 +287,7 @@ final class ShardWriteHandler {
               header.identity(),
               header.origin(),
               request,
-              stagedBytes -> account.chargeRequest(summary.targetShards(), stagedBytes));
+              new RequestCharge(account, summary.targetShards()));
     } catch (CorruptFileException | RaftGraphException e) {
       throw e;
     } catch (RuntimeException e) {
