@@ -185,8 +185,8 @@ public final class GraphStore extends GraphView implements AutoCloseable {
 
   /**
    * Lets the calling thread read with cursors of its own until {@link #endSharedRead}. Returns
-   * false if the store is not shared, is closed, has failed, is in a long update or has
-   * deferred mutations. Thread-safe, but not reentrant.
+   * false if the store is not shared, is closed, has failed, is in a long update or has deferred
+   * mutations. Thread-safe, but not reentrant.
    */
   public boolean tryBeginSharedRead() {
     if (!hasSharedReadAttempt) {

@@ -5,9 +5,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOutboundBuffer;
-import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPipeline;
-import io.netty.channel.ChannelPromise;
 import java.net.SocketAddress;
 import java.time.Duration;
 import java.util.concurrent.Future;
@@ -22,16 +20,6 @@ import java.util.function.ToIntFunction;
 public final class TrackedConnection extends ChannelInboundHandlerAdapter {
   /** The estimated memory of a connection or of a request, and the granularity of all estimates. */
   static final long UNIT_BYTES = 16 << 10;
-
-  private static final class OutputCounter extends ChannelOutboundHandlerAdapter {
-    long byteCount;
-
-    @Override
-    public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
-      byteCount += ((ByteBuf) message).readableBytes();
-      context.write(message, promise);
-    }
-  }
 
   final SocketAddress localAddress;
   final SocketAddress remoteAddress;
@@ -103,13 +91,10 @@ public final class TrackedConnection extends ChannelInboundHandlerAdapter {
    * bytes that were written during it.
    */
   public void scheduleCloseCheck(Duration interval, LongPredicate shouldClose) {
-    OutputCounter counter = new OutputCounter();
-    channel.pipeline().addFirst(counter);
+    DirectSocket socket = DirectSocket.find(channel);
     Runnable check =
         () -> {
-          long byteCount = counter.byteCount;
-          counter.byteCount = 0;
-          if (shouldClose.test(byteCount)) {
+          if (socket != null && shouldClose.test(socket.pollWrittenBytes())) {
             closeSocket();
           }
         };

@@ -14,6 +14,9 @@ import io.netty.handler.codec.http2.Http2FrameTypes;
 import io.netty.handler.codec.http2.Http2RemoteFlowController;
 import io.netty.handler.codec.http2.Http2Stream;
 import io.raftgraph.graph.store.Slice;
+import io.raftgraph.server.connection.DirectSocket;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a small message of one gRPC stream as one DATA frame, if the connection can take it at
@@ -32,6 +35,7 @@ final class DirectMessageWriter {
           - Http2CodecUtil.FRAME_HEADER_LENGTH
           - MESSAGE_PREFIX_BYTES;
 
+  private final @Nullable DirectSocket socket;
   private final EmptyFlushFilter filter;
   private final ChannelHandlerContext context;
   private final Http2RemoteFlowController flowController;
@@ -49,6 +53,7 @@ final class DirectMessageWriter {
    * reads the call's headers, so a call handler that calls this gets its own stream.
    */
   DirectMessageWriter(ChannelPipeline pipeline) {
+    socket = DirectSocket.find(pipeline.channel());
     context = pipeline.context(EmptyFlushFilter.class);
     filter = (EmptyFlushFilter) context.handler();
     Http2Connection connection = pipeline.get(Http2ConnectionHandler.class).connection();
@@ -79,12 +84,22 @@ final class DirectMessageWriter {
     } catch (Http2Exception e) {
       throw new IllegalStateException("only a positive delta can overflow a window", e);
     }
-    ByteBuf frame = context.alloc().ioBuffer(Http2CodecUtil.FRAME_HEADER_LENGTH + payloadBytes);
-    frame.writeMedium(payloadBytes).writeByte(Http2FrameTypes.DATA).writeByte(0);
-    frame.writeInt(stream.id()).writeByte(0).writeInt(message.length());
-    frame.writeBytes(message.array(), message.offset(), message.length());
-    context.writeAndFlush(frame, context.voidPromise());
+    int frameBytes = Http2CodecUtil.FRAME_HEADER_LENGTH + payloadBytes;
+    ByteBuffer output = socket == null ? null : socket.tryBeginWrite(frameBytes);
+    if (socket != null && output != null) {
+      socket.finishWrite(encodeFrame(message, output));
+    } else {
+      ByteBuf frame = context.alloc().ioBuffer(frameBytes);
+      encodeFrame(message, frame.internalNioBuffer(0, frameBytes));
+      context.writeAndFlush(frame.writerIndex(frameBytes), context.voidPromise());
+    }
     return true;
+  }
+
+  private ByteBuffer encodeFrame(Slice message, ByteBuffer output) {
+    output.putInt((MESSAGE_PREFIX_BYTES + message.length()) << Byte.SIZE | Http2FrameTypes.DATA);
+    output.put((byte) 0).putInt(stream.id()).put((byte) 0).putInt(message.length());
+    return output.put(message.array(), message.offset(), message.length());
   }
 
   /**

@@ -14,6 +14,7 @@ import io.grpc.netty.NettyServerBuilder;
 import io.grpc.protobuf.services.HealthStatusManager;
 import io.grpc.protobuf.services.ProtoReflectionService;
 import io.grpc.protobuf.services.ProtoReflectionServiceV1;
+import io.netty.channel.ServerChannel;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.raftgraph.graph.store.Slice;
@@ -27,6 +28,7 @@ import io.raftgraph.server.api.ApiMethod;
 import io.raftgraph.server.api.ApiMethods;
 import io.raftgraph.server.config.ServerSettings;
 import io.raftgraph.server.connection.ConnectionLimiter;
+import io.raftgraph.server.connection.DirectSocket;
 import io.raftgraph.server.connection.LingeringClose;
 import io.raftgraph.server.loop.Sockets;
 import io.raftgraph.server.security.TlsContexts;
@@ -54,6 +56,7 @@ public final class GrpcServer {
 
   private static final int FLOW_CONTROL_WINDOW_BYTES = 4 << 20;
   private static final int MAX_CALLS_PER_CONNECTION = 4096;
+  private static final int MAX_READS_PER_POLL = 4;
   private static final long KEEPALIVE_SECONDS = 60;
   private static final long HANDSHAKE_TIMEOUT_SECONDS = 10;
 
@@ -230,7 +233,7 @@ public final class GrpcServer {
     TlsContexts tls = api.tls();
     return NettyServerBuilder.forAddress(
             api.settings().get(ServerSettings.GRPC.listenAddress()).resolve())
-        .channelFactory(() -> Sockets.createServerChannel(limiter))
+        .channelFactory(() -> createServerChannel(limiter))
         .bossEventLoopGroup(api.loops().get(0).getIoLoop())
         .workerEventLoopGroup(api.loops().createGroup())
         .directExecutor()
@@ -258,6 +261,14 @@ public final class GrpcServer {
                 return new ReceiveTracer(api.receiveBudget());
               }
             });
+  }
+
+  private static ServerChannel createServerChannel(ConnectionLimiter limiter) {
+    ServerChannel channel = Sockets.createServerChannel(limiter);
+    channel
+        .pipeline()
+        .addLast(DirectSocket.createInstaller(DirectMessageReader.FRAMING, MAX_READS_PER_POLL));
+    return channel;
   }
 
   private static ServerServiceDefinition bindService(

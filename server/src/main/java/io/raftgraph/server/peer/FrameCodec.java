@@ -10,7 +10,10 @@ import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.util.concurrent.FastThreadLocal;
 import io.netty.util.concurrent.Future;
 import io.raftgraph.server.connection.ConnectionLimiter;
+import io.raftgraph.server.connection.DirectSocket;
+import io.raftgraph.server.connection.Framing;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.zip.CRC32C;
@@ -22,7 +25,7 @@ import org.slf4j.LoggerFactory;
  * Frames the byte stream of a peer connection. A frame is the payload's length (4 bytes), its
  * CRC32C (4 bytes) and the payload. TCP's 16-bit checksum alone is too weak for log entries.
  */
-final class FrameCodec extends ByteToMessageDecoder {
+final class FrameCodec extends ByteToMessageDecoder implements DirectSocket.FrameReader {
   /** Receives frames on the channel's loop. The array is reused after the call. */
   interface Receiver {
     void onFrame(byte[] payload, int length);
@@ -30,6 +33,7 @@ final class FrameCodec extends ByteToMessageDecoder {
 
   private static final Logger LOG = LoggerFactory.getLogger(FrameCodec.class);
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
+  static final Framing FRAMING = new Framing(0, HEADER_BYTES, 0, Integer.BYTES);
   private static final int MAX_HANDSHAKE_BYTES = 1 << 20;
   private static final int MAX_PAYLOAD_BYTES = 256 << 20;
   private static final long HANDSHAKE_TIMEOUT_SECONDS = 10;
@@ -42,11 +46,13 @@ final class FrameCodec extends ByteToMessageDecoder {
         }
       };
 
+  private final Channel channel;
   private final Future<?> handshakeTimeout;
   private Receiver receiver;
   private int maxPayloadBytes = MAX_HANDSHAKE_BYTES;
 
   private FrameCodec(Channel channel, Receiver handshakeReceiver) {
+    this.channel = channel;
     this.receiver = handshakeReceiver;
     this.handshakeTimeout =
         channel
@@ -70,6 +76,10 @@ final class FrameCodec extends ByteToMessageDecoder {
     codec.receiver = receiver;
     codec.maxPayloadBytes = MAX_PAYLOAD_BYTES;
     ConnectionLimiter.releaseConnection(channel);
+    DirectSocket socket = DirectSocket.find(channel);
+    if (socket != null) {
+      socket.start(codec);
+    }
   }
 
   static void writeFrame(Channel channel, byte[] payload) {
@@ -78,12 +88,31 @@ final class FrameCodec extends ByteToMessageDecoder {
 
   /** Sends a copy of the first {@code length} bytes of {@code payload} with one system call. */
   static void writeFrame(Channel channel, byte[] payload, int length) {
-    ByteBuf frame = channel.alloc().ioBuffer(HEADER_BYTES + length);
-    frame
-        .writeInt(length)
-        .writeInt(computeChecksum(payload, length))
-        .writeBytes(payload, 0, length);
-    channel.writeAndFlush(frame, channel.voidPromise());
+    int checksum = computeChecksum(payload, length);
+    DirectSocket socket = DirectSocket.find(channel);
+    ByteBuffer output = socket == null ? null : socket.tryBeginWrite(HEADER_BYTES + length);
+    if (socket != null && output != null) {
+      socket.finishWrite(output.putInt(length).putInt(checksum).put(payload, 0, length));
+    } else {
+      ByteBuf frame = channel.alloc().ioBuffer(HEADER_BYTES + length);
+      frame.writeInt(length).writeInt(checksum).writeBytes(payload, 0, length);
+      channel.writeAndFlush(frame, channel.voidPromise());
+    }
+  }
+
+  @Override
+  public boolean tryReadFrame(ByteBuffer input, int offset, int frameBytes) {
+    int length = frameBytes - HEADER_BYTES;
+    if (length > SCRATCH_BYTES || !channel.isActive()) {
+      return false;
+    }
+    byte[] payload = SCRATCH.get();
+    input.get(offset + HEADER_BYTES, payload, 0, length);
+    if (computeChecksum(payload, length) != input.getInt(offset + Integer.BYTES)) {
+      return false;
+    }
+    receiver.onFrame(payload, length);
+    return true;
   }
 
   @Override

@@ -1,7 +1,6 @@
 package io.raftgraph.server.peer;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
@@ -17,6 +16,7 @@ import io.raftgraph.server.config.HostPort;
 import io.raftgraph.server.config.ServerConfig;
 import io.raftgraph.server.config.ServerSettings;
 import io.raftgraph.server.connection.ConnectionLimiter;
+import io.raftgraph.server.connection.DirectSocket;
 import io.raftgraph.server.loop.ServerLoops;
 import io.raftgraph.server.loop.Sockets;
 import io.raftgraph.server.security.Authenticator;
@@ -41,8 +41,7 @@ public final class PeerSockets {
   private static final Executor RESOLVER =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("peer-resolver").daemon().factory());
 
-  private static final int MIN_READ_BYTES = 32 << 10;
-  private static final int MAX_READ_BYTES = 512 << 10;
+  private static final int MAX_READS_PER_POLL = 8;
 
   private final ServerConfig config;
   private final Authenticator authenticator;
@@ -183,6 +182,7 @@ public final class PeerSockets {
       Runnable onClosed) {
     Consumer<Channel> initializer =
         channel -> {
+          DirectSocket.install(channel, FrameCodec.FRAMING, MAX_READS_PER_POLL);
           if (tls != null) {
             channel
                 .pipeline()
@@ -217,6 +217,7 @@ public final class PeerSockets {
         ServerSettings.PEER,
         ConnectionLimiter.createForHandshakes(),
         channel -> {
+          DirectSocket.install(channel, FrameCodec.FRAMING, MAX_READS_PER_POLL);
           if (tls != null) {
             channel
                 .pipeline()
@@ -230,12 +231,6 @@ public final class PeerSockets {
   private void configureChannel(Channel channel, BiConsumer<Channel, WireReader> onFirstFrame) {
     Sockets.enableDeadPeerDetection(channel);
     channel.config().setWriteBufferWaterMark(sendBufferLimit);
-    // A read that fills its buffer costs a second system call.
-    channel
-        .config()
-        .setRecvByteBufAllocator(
-            new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, MIN_READ_BYTES, MAX_READ_BYTES)
-                .maxMessagesPerRead(4));
     FrameCodec.install(
         channel,
         (payload, length) -> onFirstFrame.accept(channel, new WireReader(payload, 0, length)));
