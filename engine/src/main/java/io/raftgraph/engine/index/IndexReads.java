@@ -82,17 +82,20 @@ public final class IndexReads {
       return null;
     }
     // After a stall within this cycle, the loop's cached time can precede the request itself.
-    long nowNs = loop.getNode().getPlatform().getMonotonicTimeNs();
+    loop.refreshClock();
+    long nowNs = loop.getNowNs();
+    // A round from before a suspension is older than its monotonic time says.
+    long minRound = Math.max(1, loop.getSuspensions().getResumeTimeNs(0));
     long lagMs = maxLagMs < 0 ? MAX_FOLLOWER_LAG_MS : Math.min(maxLagMs, MAX_FOLLOWER_LAG_MS);
     long preferredLagNs = TimeUnit.MILLISECONDS.toNanos(Math.min(lagMs, PREFERRED_FOLLOWER_LAG_MS));
     // Asking earlier than needed keeps a steady load from ever waiting.
-    current.live().requestRound(nowNs - preferredLagNs / 2);
+    current.live().requestRound(Math.max(minRound, nowNs - preferredLagNs / 2));
     return new IndexRead(
         current.live(),
         current.waiters(),
         bookmark,
-        Math.max(1, nowNs - TimeUnit.MILLISECONDS.toNanos(lagMs)),
-        Math.max(1, nowNs - preferredLagNs),
+        Math.max(minRound, nowNs - TimeUnit.MILLISECONDS.toNanos(lagMs)),
+        Math.max(minRound, nowNs - preferredLagNs),
         nowNs);
   }
 

@@ -71,6 +71,7 @@ public final class EngineLoop implements Executor {
   private final ArrayDeque<Runnable> afterOutputTasks = new ArrayDeque<>();
   private final DeferredTasks deferredTasks = new DeferredTasks(this);
   private final LoopDelay delay;
+  private final Suspensions suspensions;
   private final Runnable roundEndTask = this::endRound;
   private final Runnable roundMarkerTask = this::queueRoundEnd;
   private final Messenger messenger;
@@ -91,6 +92,7 @@ public final class EngineLoop implements Executor {
     this.index = index;
     this.topology = topology;
     this.delay = node.getLoad().addLoop();
+    this.suspensions = new Suspensions(platform);
     this.random = platform.createRandom();
     this.spreadRandom = new SplittableRandom(((long) getNodeId() << Integer.SIZE) + index);
     refreshClock();
@@ -152,6 +154,11 @@ public final class EngineLoop implements Executor {
     return wallTimeMs;
   }
 
+  /** Returns the suspensions up to the last {@link #refreshClock}. */
+  public Suspensions getSuspensions() {
+    return suspensions;
+  }
+
   /**
    * Reads the clocks. The platform calls this before it passes a batch of requests to endpoints.
    */
@@ -159,6 +166,7 @@ public final class EngineLoop implements Executor {
     long previousNs = nowNs;
     nowNs = platform.getMonotonicTimeNs();
     wallTimeMs = platform.getWallTimeMs();
+    suspensions.recordSample(nowNs, wallTimeMs);
     delay.beginRound(nowNs);
     if (nowNs - previousNs > MIN_STALL_NS && hasRunCycle) {
       stallRecoveryEndNs = nowNs + STALL_RECOVERY_NS;

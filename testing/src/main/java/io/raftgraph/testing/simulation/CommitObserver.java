@@ -21,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -79,9 +78,6 @@ final class CommitObserver implements EntryListener {
   /** A map with the latest recovery plan that any node has started. */
   private ClusterMap latestPlanMap = ClusterMap.getDefaultInstance();
 
-  /** Gets the map of the first node that starts a new latest plan. */
-  Consumer<ClusterMap> latestPlanListener = _ -> {};
-
   private final Set<Long> startedPlanIds = new HashSet<>();
 
   CommitObserver(Scheduler scheduler, int shardCount, Coverage coverage) {
@@ -115,7 +111,6 @@ final class CommitObserver implements EntryListener {
     if (latestPlanMap.getNodesCount() == 0
         || RecoveryPlans.getPlan(map).getTimeMs() > getLatestPlan().getTimeMs()) {
       latestPlanMap = map;
-      latestPlanListener.accept(map);
     }
   }
 

@@ -44,6 +44,7 @@ final class RecoverySimulation {
   private final Clients clients;
   private final FaultInjector faults;
   private final Consumers consumers;
+  private final CutOffMajorities cutOffMajorities;
 
   /**
    * The only machine whose disk is damaged. Each round gives it up, since it could otherwise hold
@@ -54,11 +55,6 @@ final class RecoverySimulation {
   private final List<Runnable> linkRepairs = new ArrayList<>();
   private boolean isHealed;
 
-  /**
-   * Whether the latest plan has left out a majority that was running, or about to, at its start.
-   */
-  private boolean hasCutOffMajority;
-
   private RecoverySimulation(SimulatedCluster cluster) {
     this.cluster = cluster;
     scheduler = cluster.scheduler;
@@ -66,18 +62,7 @@ final class RecoverySimulation {
     faults = new FaultInjector(cluster);
     consumers = new Consumers(cluster, clients.history);
     damagedMachine = scheduler.drawElement(cluster.getMachines());
-    cluster.observer.latestPlanListener = this::recordPlanStart;
-  }
-
-  private void recordPlanStart(ClusterMap map) {
-    long toleratedNs = scheduler.getNowNs() + 2 * Scheduler.SECOND_NS;
-    long cutOffCount =
-        cluster.getMachines().stream()
-            .filter(
-                machine -> !RecoveryPlans.getPlan(map).getMembersList().contains(machine.nodeId))
-            .filter(machine -> machine.process != null || machine.downUntilNs < toleratedNs)
-            .count();
-    hasCutOffMajority = 2 * cutOffCount > map.getNodesCount();
+    cutOffMajorities = new CutOffMajorities(cluster);
   }
 
   static void runSeed(long seed, Coverage coverage, boolean hasIndex) {
@@ -109,6 +94,7 @@ final class RecoverySimulation {
       clients.workload.addSourceWrites();
     }
     new PlanIsolationChecker(cluster).start();
+    cutOffMajorities.start();
     clients.startLoad();
     IndexOperator indexOperator = new IndexOperator(cluster, Clients.DEFAULT_THINK_TIME_NS);
     faults.startRandomFaults();
@@ -246,9 +232,8 @@ final class RecoverySimulation {
           members.stream()
               .filter(machine -> requireNonNull(machine.process).getEngine().getNode().isFenced())
               .toList();
-      if (!fencedMembers.isEmpty()
-          && !cluster.observer.hasIndependentPlan()
-          && !hasCutOffMajority) {
+      if (!cluster.observer.hasIndependentPlan()
+          && !fencedMembers.stream().allMatch(cutOffMajorities::explainsFence)) {
         throw new PromiseViolation(
             "fence",
             "neither an independent plan nor a cut-off majority has fenced",

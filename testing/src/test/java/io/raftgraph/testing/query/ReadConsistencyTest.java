@@ -88,7 +88,29 @@ final class ReadConsistencyTest {
   }
 
   @Test
-  @ExpectedFailure("lag_ms omits the time for which a machine's clocks were stopped")
+  void reportedLagIncludesASuspensionAfterWhichTheWallClockIsRight() {
+    try (BlockingCluster cluster = new BlockingCluster(1, Map.of())) {
+      writeRisk(cluster, 1, 1);
+      cluster.runFor(Duration.ofSeconds(1));
+      int follower = cluster.findLeader(SHARD).orElseThrow() % BlockingCluster.NODE_COUNT + 1;
+      cluster.isolateNode(follower);
+      cluster.beginSuspension(follower, Duration.ofSeconds(5), false);
+      cluster.runFor(Duration.ofSeconds(5));
+
+      assertThat(
+              cluster.call(follower, FOLLOWER_READ, GetResponse.parser()).getShards(0).getLagMs())
+          .isBetween(5000L, 7000L);
+
+      cluster.healNetwork();
+      cluster.runFor(Duration.ofSeconds(3));
+      assertThat(
+              cluster.call(follower, FOLLOWER_READ, GetResponse.parser()).getShards(0).getLagMs())
+          .isLessThan(1000L);
+    }
+  }
+
+  @Test
+  @ExpectedFailure("lag_ms omits the time for which all clocks of a machine were stopped")
   void reportedLagIncludesASuspensionOfTheMachine() {
     try (BlockingCluster cluster = new BlockingCluster(1, Map.of())) {
       writeRisk(cluster, 1, 1);

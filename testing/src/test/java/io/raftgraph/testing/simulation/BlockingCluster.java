@@ -231,11 +231,16 @@ public final class BlockingCluster implements AutoCloseable {
 
   /** Runs for {@code duration} while {@code nodeId} and its clocks are stopped. */
   public void suspendMachine(int nodeId, Duration duration) {
+    beginSuspension(nodeId, duration, true);
+    runFor(duration);
+  }
+
+  /** Stops {@code nodeId} and its monotonic clock for the next {@code duration}. */
+  public void beginSuspension(int nodeId, Duration duration, boolean stopsWallClock) {
     Machine machine = cluster.getMachine(nodeId);
     pauseNode(nodeId, duration);
     requireNonNull(machine.process).advanceClock(-duration.toNanos());
-    machine.wallClockOffsetMs -= duration.toMillis();
-    runFor(duration);
+    machine.wallClockOffsetMs -= stopsWallClock ? duration.toMillis() : 0;
   }
 
   public void crashNode(int nodeId, Duration downtime) {

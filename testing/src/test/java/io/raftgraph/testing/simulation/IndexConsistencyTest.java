@@ -111,6 +111,20 @@ class IndexConsistencyTest {
   }
 
   @Test
+  void isolatedIndexCoversNoFollowerReadAfterASuspension() {
+    cluster.isolateNode(INDEX_NODE);
+    cluster.beginSuspension(INDEX_NODE, Duration.ofSeconds(5), false);
+    cluster.runFor(Duration.ofSeconds(5));
+
+    assertThat(indexed.awaitCoverage(indexed.beginFollowerRead(-1, null), VERTEX, SHORT_TIMEOUT))
+        .isFalse();
+    cluster.healNetwork();
+    cluster.runFor(Duration.ofSeconds(3));
+    assertThat(indexed.awaitCoverage(indexed.beginFollowerRead(-1, null), VERTEX, SHORT_TIMEOUT))
+        .isTrue();
+  }
+
+  @Test
   void followerReadWaitsForItsBookmark() {
     cluster.isolateNode(INDEX_NODE);
     Bookmark bookmark = Bookmark.decode(indexed.putVertex(VERTEX, 1).getBookmark());

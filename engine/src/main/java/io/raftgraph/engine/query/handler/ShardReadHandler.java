@@ -136,7 +136,7 @@ public final class ShardReadHandler {
         loop.refreshClock();
       }
       lagEntries = isLeaderRead ? 0 : replica.getLagEntries();
-      lagMs = isLeaderRead ? 0 : replica.getLagMs();
+      lagMs = isLeaderRead ? 0 : loop.getSuspensions().addToAgeMs(replica.getLagMs(), loop.getNowNs());
       if (!replica.isCurrent()) {
         caller.redirect();
       } else if (lagMs != Long.MAX_VALUE && Long.compareUnsigned(lagMs, maxLagMs) <= 0) {
