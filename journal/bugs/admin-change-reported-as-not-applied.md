@@ -5,4 +5,4 @@
 - Cause: only writes looked at whether an attempt had gone unanswered.
 - Fix: `ShardCall` turns every failure after an unanswered attempt into `OUTCOME_UNKNOWN`, for all calls that change a system value, the members, the feature level or a group's definition.
 - Test: `DeletionPolicyTest.changeWhoseReplyIsLostHasAnUnknownOutcome`.
-- Cost: `JoinGroup`, `LeaveGroup` and `Acknowledge` keep their transient codes: released consumers stop at any other code, and repeating these calls is always right. `OpenStreamIssueTest` has an expected failure for each.
+- The calls of a group's members have [their own fix](group-call-reported-as-not-applied.md).

@@ -49,6 +49,8 @@ class ConsumerOptions(TypedDict, total=False):
     """Shares the shards with the other members of this group, whose tokens the cluster stores."""
     operations: Sequence[str]
     labels: Sequence[str]
+    update_filter: bool
+    """Accepts `tokens` of other `operations` or `labels`, and filters only later changes anew."""
     follow: bool
     """If false, the consumer ends after the changes that are already saved."""
     row_tokens: bool

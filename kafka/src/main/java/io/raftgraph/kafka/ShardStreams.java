@@ -113,6 +113,8 @@ final class ShardStreams implements AutoCloseable {
             .setShards(consumedShards)
             .setLabels(config.getList(SourceConfig.LABELS).toArray(String[]::new))
             .setOperations(config.getOperations().toArray(Change.Operation[]::new))
+            // checkFilter has compared the filter of each offset.
+            .setUpdateFilter(true)
             .setRowTokens(true)
             .start(queue);
     consumers.add(consumer);

@@ -65,7 +65,7 @@ public final class StreamCommand implements Callable<Integer> {
   @Option(
       names = "--update-filter",
       description =
-          "Continue from the tokens of a --resume-file that has other --operations or --labels.")
+          "Continue from a --token or --resume-file that has other --operations or --labels.")
   boolean updatesFilter;
 
   @Option(
@@ -186,8 +186,8 @@ public final class StreamCommand implements Callable<Integer> {
     if (group != null && (group.isEmpty() || !shards.isEmpty())) {
       throw output.createUsageError("--group needs a name, and cannot be combined with --shard");
     }
-    if (updatesFilter && resumePath == null) {
-      throw output.createUsageError("--update-filter requires --resume-file");
+    if (updatesFilter && resumePath == null && token == null) {
+      throw output.createUsageError("--update-filter requires --resume-file or --token");
     }
     if (command != null && (command.isBlank() || acknowledgesOnRead)) {
       throw output.createUsageError(
@@ -209,6 +209,8 @@ public final class StreamCommand implements Callable<Integer> {
             .setFollow(follow)
             .setOperations(operations)
             .setLabels(labels)
+            // A resume file names its filter itself, and may hold tokens from before an update.
+            .setUpdateFilter(updatesFilter || resumePath != null)
             .setRowTokens(true);
     if (!shards.isEmpty()) {
       builder.setShards(shards);

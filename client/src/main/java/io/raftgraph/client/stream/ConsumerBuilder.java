@@ -95,6 +95,15 @@ public final class ConsumerBuilder {
     return this;
   }
 
+  /**
+   * Accepts tokens of a stream with other operations or labels, which otherwise get {@code
+   * CONDITION_FAILED}. The new filter applies only to later changes.
+   */
+  public ConsumerBuilder setUpdateFilter(boolean updatesFilter) {
+    request.setUpdateFilter(updatesFilter);
+    return this;
+  }
+
   /** Gives each {@code SnapshotRow} its own token. Otherwise only each batch has one. */
   public ConsumerBuilder setRowTokens(boolean hasRowTokens) {
     request.setRowTokens(hasRowTokens);

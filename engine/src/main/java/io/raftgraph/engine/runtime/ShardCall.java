@@ -97,10 +97,14 @@ public abstract class ShardCall {
   /** Even a handler's refusal may result from an earlier attempt, as a failed condition can. */
   final ErrorDetail describeOutcome(ErrorDetail error) {
     return hasAmbiguousAttempt() && ADMIN_CHANGES.contains(type)
-        ? Errors.createDetail(
-            ErrorCode.OUTCOME_UNKNOWN,
-            "the change may have been applied; read its state, or repeat the call. %s: %s"
-                .formatted(error.getCode(), error.getMessage()))
+        ? createUnknownOutcome(error)
         : error;
+  }
+
+  protected static ErrorDetail createUnknownOutcome(ErrorDetail cause) {
+    return Errors.createDetail(
+        ErrorCode.OUTCOME_UNKNOWN,
+        "the change may have been applied; read its state, or repeat the call. %s: %s"
+            .formatted(cause.getCode(), cause.getMessage()));
   }
 }

@@ -69,6 +69,9 @@ final class StreamQuery {
       case "explicit_release" ->
           request.setExplicitRelease(
               parseChoice(name, getSingleValue(name, values), List.of(true, false)));
+      case "update_filter" ->
+          request.setUpdateFilter(
+              parseChoice(name, getSingleValue(name, values), List.of(true, false)));
       case "operations" ->
           splitValues(values)
               .forEach(
@@ -83,7 +86,7 @@ final class StreamQuery {
           throw createError(
               "unknown query parameter"
                   + (PRINTABLE_NAME.matcher(name).matches() ? " " + name : "")
-                  + "; expected from, from_time_ms, token, after_sequence, follow, explicit_release, operations, labels, label, group or epoch");
+                  + "; expected from, from_time_ms, token, after_sequence, follow, explicit_release, update_filter, operations, labels, label, group or epoch");
     }
   }
 

@@ -109,10 +109,14 @@ final class SimulatedConsumer {
   }
 
   private void rewindTo(StreamBatch batch) {
-
+    // The token may be of an earlier stream, with another filter.
     record =
         history.beginStream(
-            record.getRequest().toBuilder().clearFrom().setToken(batch.getToken()).build());
+            record.getRequest().toBuilder()
+                .clearFrom()
+                .setToken(batch.getToken())
+                .setUpdateFilter(true)
+                .build());
     record.addBatch(StreamBatch.newBuilder().setLastSequence(batch.getLastSequence()).build());
     lastBatch = batch;
     inSnapshot = false;

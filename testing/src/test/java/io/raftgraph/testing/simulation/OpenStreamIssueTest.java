@@ -5,45 +5,65 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.Message;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.AcknowledgeRequest;
+import io.raftgraph.protocol.v1.Change;
 import io.raftgraph.protocol.v1.DescribeGroupResponse;
 import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.JoinGroupRequest;
 import io.raftgraph.protocol.v1.LeaveGroupRequest;
 import io.raftgraph.protocol.v1.SubscribeRequest;
 import io.raftgraph.protocol.v1.SubscribeRequest.From;
-import io.raftgraph.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
-/** The known issues of tokens and of a group member's calls. */
+/** The filter of a token, and the errors of a group member's calls. */
 final class OpenStreamIssueTest {
   private static final String GROUP = "audit";
-  private static final String REPORTED_AS_NOT_APPLIED =
-      "a group member's call can take effect despite NO_QUORUM or UNAVAILABLE";
 
-  @AutoClose private final ScriptedStreams streams = new ScriptedStreams(3, Map.of());
+  @AutoClose private final ScriptedStreams streams = new ScriptedStreams(3, Map.of(), 2);
 
   @Test
-  @ExpectedFailure("a token names no filter, so a wider filter does not get the earlier changes")
-  void widerFilterIsRefusedOrGetsTheDroppedChanges() {
+  void widerFilterIsRefusedUnlessItIsAnUpdate() {
     streams.putVertex("dropped");
-    String token =
-        streams
-            .readToEnd(SubscribeRequest.newBuilder().setFrom(From.EARLIEST).addLabels("card"))
-            .getToken();
+    String token = readToken(SubscribeRequest.newBuilder().setFrom(From.EARLIEST), "card", "user");
+    streams.putVertex("later");
+    SubscribeRequest start = SubscribeRequest.newBuilder().setToken(token).build();
 
-    RecordingSubscriber resumed = streams.readToEnd(SubscribeRequest.newBuilder().setToken(token));
+    assertThat(List.of(start.toBuilder(), start.toBuilder().addLabels("account")))
+        .allMatch(wider -> streams.readToEnd(wider).error.getCode() == ErrorCode.CONDITION_FAILED);
+    assertThat(readToken(start.toBuilder(), "user", "card", "user")).isNotEqualTo(token);
 
-    if (resumed.error.getCode() != ErrorCode.TOKEN_INVALID) {
-      assertThat(ScriptedStreams.getKeys(resumed)).containsExactly("dropped");
-    }
+    RecordingSubscriber updated = streams.readToEnd(start.toBuilder().setUpdateFilter(true));
+    assertThat(ScriptedStreams.getKeys(updated)).containsExactly("later");
+    // A stream without a filter has dropped nothing, so its token suits every filter.
+    assertThat(readToken(SubscribeRequest.newBuilder().setToken(updated.getToken()), "card"))
+        .isNotEmpty();
   }
 
   @Test
-  @ExpectedFailure(REPORTED_AS_NOT_APPLIED)
+  void tokenOfASnapshotRowNamesTheFilter() {
+    streams.putVertex("row");
+    RecordingSubscriber snapshot =
+        streams.readToEnd(
+            SubscribeRequest.newBuilder()
+                .setFrom(From.SNAPSHOT)
+                .setRowTokens(true)
+                .addOperations(Change.Operation.PUT_VERTEX));
+    String token =
+        snapshot.batches.stream()
+            .flatMap(batch -> batch.getRowsList().stream())
+            .findFirst()
+            .orElseThrow()
+            .getToken();
+
+    assertThat(streams.readToEnd(SubscribeRequest.newBuilder().setToken(token)).error.getCode())
+        .isEqualTo(ErrorCode.CONDITION_FAILED);
+  }
+
+  @Test
   void joinThatIsReportedAsNotAppliedAddsNoMember() {
     streams.joinGroup(GROUP, "first", From.EARLIEST);
 
@@ -56,7 +76,6 @@ final class OpenStreamIssueTest {
   }
 
   @Test
-  @ExpectedFailure(REPORTED_AS_NOT_APPLIED)
   void leaveThatIsReportedAsNotAppliedRemovesNoMember() {
     streams.joinGroup(GROUP, "first", From.EARLIEST);
 
@@ -65,7 +84,6 @@ final class OpenStreamIssueTest {
   }
 
   @Test
-  @ExpectedFailure(REPORTED_AS_NOT_APPLIED)
   void acknowledgementThatIsReportedAsNotAppliedMovesNoToken() {
     streams.putVertex("first");
     var claim =
@@ -79,6 +97,12 @@ final class OpenStreamIssueTest {
             .build());
   }
 
+  private String readToken(SubscribeRequest.Builder request, String... labels) {
+    RecordingSubscriber stream = streams.readToEnd(request.addAllLabels(List.of(labels)));
+    assertThat(stream.error).isEqualTo(ErrorDetail.getDefaultInstance());
+    return stream.getToken();
+  }
+
   /** Sends {@code request} through a node that can send to its peers, but receives nothing. */
   private void assertErrorMatchesGroup(Message request) {
     DescribeGroupResponse before = streams.describeGroup(GROUP);
@@ -88,8 +112,12 @@ final class OpenStreamIssueTest {
             .map(other -> streams.cluster.network.cutLink(other.nodeId, receiver.nodeId))
             .toList();
 
+    long startNs = streams.cluster.scheduler.getNowNs();
     CompletableFuture<byte[]> response = BlockingCluster.send(receiver, request, false);
     streams.runUntil(response::isDone);
+    // The consumers of the clients stop at OUTCOME_UNKNOWN, but give up a call after 2.5 s.
+    assertThat(streams.cluster.scheduler.getNowNs() - startNs)
+        .isGreaterThan(4 * Scheduler.SECOND_NS);
     linkRepairs.forEach(Runnable::run);
 
     if (response.exceptionNow() instanceof RaftGraphException error

@@ -136,7 +136,8 @@ public final class ShardReadHandler {
         loop.refreshClock();
       }
       lagEntries = isLeaderRead ? 0 : replica.getLagEntries();
-      lagMs = isLeaderRead ? 0 : loop.getSuspensions().addToAgeMs(replica.getLagMs(), loop.getNowNs());
+      lagMs =
+          isLeaderRead ? 0 : loop.getSuspensions().addToAgeMs(replica.getLagMs(), loop.getNowNs());
       if (!replica.isCurrent()) {
         caller.redirect();
       } else if (lagMs != Long.MAX_VALUE && Long.compareUnsigned(lagMs, maxLagMs) <= 0) {

@@ -118,7 +118,7 @@ public final class GroupEndpoints {
   }
 
   private void forwardJoin(JoinRequest join, RequestContext context) {
-    StreamCalls.callLeader(
+    StreamCalls.sendChange(
         loop,
         loop.getTopology().getMetadataShard(),
         MessageType.JOIN_GROUP,
@@ -148,7 +148,7 @@ public final class GroupEndpoints {
   private void leaveGroup(LeaveGroupRequest request, RequestContext context) {
     StreamErrors.checkName("group", request.getGroup());
     StreamErrors.checkName("member_id", request.getMemberId());
-    StreamCalls.callLeader(
+    StreamCalls.sendChange(
         loop,
         loop.getTopology().getMetadataShard(),
         MessageType.LEAVE_GROUP,
@@ -161,10 +161,20 @@ public final class GroupEndpoints {
     StreamErrors.checkName("group", request.getGroup());
     loop.getTopology().checkShard(request.getShard());
     ResumeToken token = StreamErrors.decodeToken(request.getShard(), request.getToken());
-    new GroupPositionCalls(
-            loop, request.getGroup(), request.getShard(), request.getEpoch(), context::fail)
-        .sendToken(
-            PositionCommand.Kind.ACKNOWLEDGE, token, _ -> context.respond(EMPTY_RESPONSE, 0, 0));
+    PositionCommand command =
+        PositionCommand.newBuilder()
+            .setKind(PositionCommand.Kind.ACKNOWLEDGE)
+            .setGroup(request.getGroup())
+            .setEpoch(request.getEpoch())
+            .setArgument(GroupPosition.createStart(token))
+            .build();
+    StreamCalls.sendChange(
+        loop,
+        request.getShard(),
+        MessageType.UPDATE_GROUP_POSITION,
+        output -> output.writeMessage(command),
+        _ -> context.respond(EMPTY_RESPONSE, 0, 0),
+        context::fail);
   }
 
   private void releaseSnapshot(ReleaseSnapshotRequest request, RequestContext context) {

@@ -94,6 +94,7 @@ public record StartResolver(
     ResumeToken token;
     try {
       token = StreamErrors.decodeToken(shard, start.getToken());
+      TokenFilters.checkFilter(token, start);
     } catch (RaftGraphException e) {
       onFailure.accept(e.getDetail());
       return;

@@ -98,7 +98,7 @@ public final class SnapshotPins {
   /** Makes the leader of {@code shard} release the pin {@code pinId}, if it exists. */
   public static void requestRelease(
       EngineLoop loop, int shard, long pinId, Runnable onDone, Consumer<ErrorDetail> onFailure) {
-    StreamCalls.callLeader(
+    StreamCalls.sendChange(
         loop,
         shard,
         MessageType.RELEASE_PIN,

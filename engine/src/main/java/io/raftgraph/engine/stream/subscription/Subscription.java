@@ -13,6 +13,7 @@ import io.raftgraph.engine.stream.fetch.FetchReply;
 import io.raftgraph.engine.stream.fetch.FetchReply.Progress;
 import io.raftgraph.engine.stream.fetch.FetchRequest;
 import io.raftgraph.engine.stream.group.StartResolver;
+import io.raftgraph.engine.stream.group.TokenFilters;
 import io.raftgraph.engine.stream.snapshot.SnapshotPin;
 import io.raftgraph.engine.stream.snapshot.SnapshotPins;
 import io.raftgraph.engine.stream.snapshot.SnapshotReads;
@@ -310,7 +311,9 @@ public final class Subscription {
     }
   }
 
-  private void startAt(ResumeToken start, ChangeFilter filter, long endSequence) {
+  private void startAt(ResumeToken resolvedStart, ChangeFilter filter, long endSequence) {
+    ResumeToken start =
+        TokenFilters.bindFilter(resolvedStart, request, loop.getTopology().getFeatureLevel());
     options =
         new FetchOptions(
             filter,
