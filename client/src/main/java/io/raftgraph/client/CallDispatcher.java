@@ -370,7 +370,10 @@ final class CallDispatcher {
   private void scheduleStallCheck() {
     if (!stallCheckScheduled && !closed && inFlightBytes.get() > 0) {
       stallCheckScheduled = true;
-      loop.schedule(this::checkSlowCalls, HEDGE_CHECK_INTERVAL_MS, TimeUnit.MILLISECONDS);
+      // All clients of a thread check at the same times, and so share one wake-up.
+      long intervalNs = TimeUnit.MILLISECONDS.toNanos(HEDGE_CHECK_INTERVAL_MS);
+      long delayNs = intervalNs - Math.floorMod(System.nanoTime(), intervalNs);
+      loop.schedule(this::checkSlowCalls, delayNs, TimeUnit.NANOSECONDS);
     }
   }
 

@@ -15,12 +15,10 @@ import java.nio.ByteOrder;
 final class ElementDecoder {
   private static final VarHandle LITTLE_ENDIAN_LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-  private static final int TEXT_CACHE_BITS = 7;
+  private static final long EVEN_BYTES = 0x00ff00ff00ff00ffL;
+  private static final long EVEN_SHORTS = 0x0000ffff0000ffffL;
 
   final WireReader reader = new WireReader();
-  private final long[] cachedWords = new long[1 << TEXT_CACHE_BITS];
-  private final byte[] cachedLengths = new byte[1 << TEXT_CACHE_BITS];
-  private final int[] cachedHashes = new int[1 << TEXT_CACHE_BITS];
 
   // Parts of the elements that were read last.
   long sourceHash;
@@ -106,16 +104,11 @@ final class ElementDecoder {
     if (length == 0 || length > Long.BYTES || offset > bytes.length - Long.BYTES) {
       return hashText(bytes, offset, length);
     }
-    // Few short texts occur, and a loop over their bytes would mispredict its end.
+    // A loop over the bytes would mispredict its end. Leading zeros do not change the hash.
     long word = (long) LITTLE_ENDIAN_LONG.get(bytes, offset) << (Long.SIZE - Byte.SIZE * length);
-    int slot =
-        (int) (((word ^ (word >>> 32)) * 0x9e3779b97f4a7c15L) >>> (Long.SIZE - TEXT_CACHE_BITS));
-    if (cachedWords[slot] != word || cachedLengths[slot] != length) {
-      cachedWords[slot] = word;
-      cachedLengths[slot] = (byte) length;
-      cachedHashes[slot] = hashText(bytes, offset, length);
-    }
-    return cachedHashes[slot];
+    long pairs = (word & EVEN_BYTES) * 31 + (word >>> Byte.SIZE & EVEN_BYTES);
+    long halves = (pairs & EVEN_SHORTS) * (31 * 31) + (pairs >>> Short.SIZE & EVEN_SHORTS);
+    return (int) halves * (31 * 31 * 31 * 31) + (int) (halves >>> Integer.SIZE);
   }
 
   private static int hashText(byte[] bytes, int offset, int length) {

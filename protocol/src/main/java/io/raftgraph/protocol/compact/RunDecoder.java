@@ -12,10 +12,12 @@ import static io.raftgraph.protocol.compact.CompactFormat.ELEMENT_VERTEX;
 import static io.raftgraph.protocol.compact.CompactFormat.KEY_BASE64;
 import static io.raftgraph.protocol.compact.CompactFormat.KEY_IDENTIFIER;
 import static io.raftgraph.protocol.compact.CompactFormat.KIND_NONE;
+import static io.raftgraph.protocol.compact.CompactFormat.LONG;
 import static io.raftgraph.protocol.compact.CompactFormat.SHORT;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.WireFormat;
 import io.raftgraph.protocol.v1.Edge;
 import io.raftgraph.protocol.v1.Property;
@@ -112,7 +114,7 @@ final class RunDecoder {
       return readKey(input, keyKind, target, size);
     } else if (type == DELTA) {
       previousNumbers[value] += CodedInputStream.decodeZigZag64(input.readVarint());
-      return WireWriter.setVarint(target, size, previousNumbers[value]);
+      return setVarint(target, size, previousNumbers[value]);
     } else if (type == VARINT) {
       input.readVarint();
     } else {
@@ -122,6 +124,19 @@ final class RunDecoder {
     }
     copyBytes(input.array(), start, target, size, input.position() - start);
     return size + input.position() - start;
+  }
+
+  /** Like {@link WireWriter#setVarint}, with one store of a word in place of a loop. */
+  private static int setVarint(byte[] target, int offset, long number) {
+    int length = CodedOutputStream.computeUInt64SizeNoTag(number);
+    if (length > Long.BYTES) {
+      return WireWriter.setVarint(target, offset, number);
+    }
+    long word = (number & 0x0FFFFFFFL) | (number & 0x00FFFFFFF0000000L) << 4;
+    word = (word & 0x00003FFF00003FFFL) | (word & 0x0FFFC0000FFFC000L) << 2;
+    word = (word & 0x007F007F007F007FL) | (word & 0x3F803F803F803F80L) << 1;
+    LONG.set(target, offset, word | (0x0080808080808080L >>> (Long.SIZE - Byte.SIZE * length)));
+    return offset + length;
   }
 
   private static int readKey(WireReader input, int keyKind, byte[] target, int size) {
