@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 final class CallRouter {
   private static final int MAX_WARM_UP_CALLS = 3;
   private static final long READ_PROBE_INTERVAL_MS = 100;
+
+  /** A replica has no samples of its read latency while index nodes answer all reads. */
+  private static final long MAX_SAMPLE_AGE_NS = TimeUnit.SECONDS.toNanos(1);
 
   // Factors of a node's score. A node with twice the best score gets no read.
   private static final int NOT_PREFERRED_FACTOR = 3;
@@ -101,7 +105,7 @@ final class CallRouter {
   /**
    * Returns the connection to the node that is about to take over {@code shard}, if it has few
    * unanswered calls. A restarted node compiles its request path on these calls before it gets a
-   * shard's whole load, and while its reads are slow it gets none.
+   * shard's whole load. It gets none unless it has lately answered reads, and quickly.
    */
   @Nullable NodeConnection selectWarmUpConnection(Topology topology, int shard, long nowMs) {
     NodeConnection preferred =
@@ -110,6 +114,7 @@ final class CallRouter {
     return preferred != null
             && leader != null
             && preferred.getUnansweredCount() < MAX_WARM_UP_CALLS
+            && preferred.readLatency.hasAnsweredLaterRead(System.nanoTime() - MAX_SAMPLE_AGE_NS)
             && 2 * preferred.readLatency.getScoreNs() < 3 * leader.readLatency.getScoreNs()
         ? preferred
         : null;

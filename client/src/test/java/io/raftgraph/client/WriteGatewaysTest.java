@@ -44,6 +44,19 @@ class WriteGatewaysTest {
   }
 
   @Test
+  void preferredLeaderThatHasAnsweredNoReadGetsNoWarmUpWrite() {
+    nodes.setLeader(0, 2);
+    RaftGraphClient client = nodes.connectClient(builder -> builder);
+    // One such write makes the client busy.
+    Mutation largeMutation =
+        Mutations.putVertex(FakeNodes.findVertexInShard(0), Map.of("text", "x".repeat(40_000)));
+
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .until(() -> client.writeAsync(largeMutation).join().getResults(0).getVersion() == 2);
+  }
+
+  @Test
   void occasionalWritesGoToTheirLeader() {
     RaftGraphClient client = nodes.connectClient(builder -> builder.setWriteGateways(true));
     sendWrites(client, 50);
