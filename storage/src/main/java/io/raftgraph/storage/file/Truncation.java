@@ -22,11 +22,28 @@ public final class Truncation {
    */
   public static void deleteDurably(FileSystem fileSystem, String directory, String path) {
     if (fileSystem.exists(path)) {
-      try (StorageFile file = fileSystem.open(path, FileSystem.OpenMode.WRITE)) {
-        fileSystem.delete(path);
-        fileSystem.syncDirectory(directory);
-        truncateInSteps(file, STEP_BYTES);
-      }
+      replaceDurably(
+          fileSystem,
+          path,
+          () -> {
+            fileSystem.delete(path);
+            fileSystem.syncDirectory(directory);
+          });
+    }
+  }
+
+  /**
+   * Runs {@code replacement}, which durably takes the name {@code path} from its file, if there is
+   * one, and then frees that file's blocks. Nothing may read or map that file.
+   */
+  public static void replaceDurably(FileSystem fileSystem, String path, Runnable replacement) {
+    if (!fileSystem.exists(path)) {
+      replacement.run();
+      return;
+    }
+    try (StorageFile file = fileSystem.open(path, FileSystem.OpenMode.WRITE)) {
+      replacement.run();
+      truncateInSteps(file, STEP_BYTES);
     }
   }
 

@@ -14,6 +14,7 @@ import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.storage.file.ChecksummedFileWriter;
 import io.raftgraph.storage.file.CorruptFileException;
 import io.raftgraph.storage.file.FileSystem;
+import io.raftgraph.storage.file.Truncation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -171,7 +172,7 @@ final class PartFile {
         isComplete = checkpoint.writeBlock(output);
       }
       expectedBytes = output.getPosition();
-      output.commit();
+      Truncation.replaceDurably(fileSystem, path, output::commit);
       appliedIndex = checkpoint.getAppliedIndex();
       return WriteResult.WRITTEN;
     }
