@@ -142,10 +142,15 @@ public final class RepairService implements ReplicaListener {
     return windowsByNode.computeIfAbsent(nodeId, _ -> new SourceWindow());
   }
 
+  /** Such shards tend to share their follower too, whose rate would then limit both repairs. */
+  private boolean sharesLeaderWithRunningRepair(RepairSession session) {
+    return running.stream().anyMatch(other -> other.getLeaderId() == session.getLeaderId());
+  }
+
   private void startWaitingRepairs() {
     while (running.size() < MAX_RUNNING_COUNT && !waiting.isEmpty()) {
       RepairSession session =
-          Collections.min(waiting, Comparator.comparingLong(RepairSession::getRank));
+          Collections.min(waiting, Comparator.comparingLong(RepairSession::getRank).thenComparing(this::sharesLeaderWithRunningRepair));
       waiting.remove(session);
       running.add(session);
       session.start();

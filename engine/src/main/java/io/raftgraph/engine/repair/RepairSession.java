@@ -69,6 +69,10 @@ final class RepairSession {
         : peers.stream().filter(loop.getTopology()::isConnected).count();
   }
 
+  int getLeaderId() {
+    return replica.getRaft().leaderId();
+  }
+
   void start() {
     startNs = loop.getNowNs();
     replica.getLog().setCopying(true);

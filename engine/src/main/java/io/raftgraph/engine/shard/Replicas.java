@@ -45,6 +45,12 @@ public final class Replicas implements Topology.Listener {
 
   private static final long FULL_DISK_RETRY_DELAY_NS = TimeUnit.SECONDS.toNanos(1);
 
+  /**
+   * The loads of one loop that are in the node's pool. Without a limit, the loops would get their
+   * replicas one after the other, and repair them so too.
+   */
+  private static final int MAX_RUNNING_LOAD_COUNT = 2;
+
   private final EngineLoop loop;
   private final Topology topology;
   private final Platform platform;
@@ -61,6 +67,11 @@ public final class Replicas implements Topology.Listener {
 
   /** The shards whose files a background task is loading or deleting. */
   private final BitSet busyShards = new BitSet();
+
+  /** The busy shards whose load has not started. */
+  private final BitSet waitingLoads = new BitSet();
+
+  private int runningLoadCount;
 
   /** Replaced on each change, so that a callback may close a replica during an iteration. */
   private List<Replica> openReplicas = List.of();
@@ -357,8 +368,7 @@ public final class Replicas implements Topology.Listener {
 
   private void load(int shard) {
     busyShards.set(shard);
-    ShardLog log = storage.getShard(shard);
-    HardState hardState = ReplicaRaftHost.readHardState(log);
+    HardState hardState = ReplicaRaftHost.readHardState(storage.getShard(shard));
     if (hardState.stage() == HardState.Stage.DISCARDED) {
       // A crash may have interrupted the deletion.
       deletion.deleteShard(
@@ -367,12 +377,34 @@ public final class Replicas implements Topology.Listener {
           () -> deletion.markJoining(shard, hardState.term(), () -> load(shard)));
       return;
     }
+    waitingLoads.set(shard);
+    startLoads();
+  }
+
+  private void startLoads() {
+    while (runningLoadCount < MAX_RUNNING_LOAD_COUNT && !waitingLoads.isEmpty()) {
+      int metadataShard = topology.getMetadataShard();
+      int shard = waitingLoads.get(metadataShard) ? metadataShard : waitingLoads.nextSetBit(0);
+      waitingLoads.clear(shard);
+      runningLoadCount++;
+      startLoad(shard);
+    }
+  }
+
+  private void finishLoad() {
+    runningLoadCount--;
+    startLoads();
+  }
+
+  private void startLoad(int shard) {
+    ShardLog log = storage.getShard(shard);
     // An only replica cannot be repaired, so it must acknowledge no write on a damaged snapshot.
     boolean isLazy = topology.getClusterMap().getReplicaCount() > 1;
     loop.runInBackground(
         Platform.Pool.BULK,
         () -> AppliedState.load(platform, log, shard, topology.getShardCount(), isLazy),
         applied -> {
+          finishLoad();
           LOG.info(
               "Loaded shard {} from index {} to {}",
               shard,
@@ -382,6 +414,7 @@ public final class Replicas implements Topology.Listener {
           finishBackgroundWork(shard);
         },
         failure -> {
+          finishLoad();
           if (failure instanceof CorruptFileException corruption) {
             quarantineFiles(shard, corruption);
           } else {
