@@ -150,7 +150,10 @@ public final class RepairService implements ReplicaListener {
   private void startWaitingRepairs() {
     while (running.size() < MAX_RUNNING_COUNT && !waiting.isEmpty()) {
       RepairSession session =
-          Collections.min(waiting, Comparator.comparingLong(RepairSession::getRank).thenComparing(this::sharesLeaderWithRunningRepair));
+          Collections.min(
+              waiting,
+              Comparator.comparingLong(RepairSession::getRank)
+                  .thenComparing(this::sharesLeaderWithRunningRepair));
       waiting.remove(session);
       running.add(session);
       session.start();

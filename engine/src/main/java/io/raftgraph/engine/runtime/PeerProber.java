@@ -222,7 +222,8 @@ final class PeerProber implements Topology.Listener {
             ? 1
             : computeLowerMedian(
                 reporters, peer -> peer.isSaturated || areBothCold(peer) ? 1 : peer.reportedRatio);
-    boolean isSlow = detector.addReport(loop.getNowNs(), ratio, tolerance);
+    boolean isSlow =
+        detector.addReport(loop.getNowNs(), ratio, tolerance, health.isCold(loop.getNodeId()));
     if (!health.updateOwnState(isSlow, ratio)) {
       return false;
     }

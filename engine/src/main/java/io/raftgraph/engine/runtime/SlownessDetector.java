@@ -38,13 +38,14 @@ final class SlownessDetector {
 
   /**
    * Returns whether the node is slow, given the {@link PeerRecord#computeRatio ratio} that most
-   * peers report.
+   * peers report. A node that {@code isCold} is slow whenever its catch-up fills its CPUs, which is
+   * no relapse.
    */
-  boolean addReport(long nowNs, double ratio, double tolerance) {
+  boolean addReport(long nowNs, double ratio, double tolerance, boolean isCold) {
     if (!isSlow && ratio >= SLOW_RATIO + tolerance) {
       isSlow = true;
       recoveryDelayNs =
-          nowNs - recoveryTimeNs < MAX_RECOVERY_DELAY_NS
+          !isCold && nowNs - recoveryTimeNs < MAX_RECOVERY_DELAY_NS
               ? Math.min(4 * recoveryDelayNs, MAX_RECOVERY_DELAY_NS)
               : MIN_RECOVERY_DELAY_NS;
     }

@@ -2,6 +2,7 @@ package io.raftgraph.engine.shard;
 
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.PeerHealth;
+import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.engine.wire.MessageType;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.raft.Configuration;
@@ -10,6 +11,7 @@ import io.raftgraph.raft.Role;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /**
@@ -106,7 +108,8 @@ public final class LeaderBalancer {
       return;
     }
     PeerHealth.State leaderState = health.getState(leaderId);
-    if (leaderState == PeerHealth.State.HEALTHY) {
+    if (leaderState == PeerHealth.State.HEALTHY
+        || (leaderState == PeerHealth.State.SLOW && !hasQuorumWithoutLeader(replica))) {
       evictionsByShard.remove(replica.getShard());
       return;
     }
@@ -136,16 +139,24 @@ public final class LeaderBalancer {
   }
 
   private boolean challengeLeader(Replica replica) {
+    return canLead(replica)
+        && hasQuorumWithoutLeader(replica)
+        && replica.getRaft().challengeLeader();
+  }
+
+  /**
+   * Without such a quorum, no election can replace the leader, and each commit would still wait for
+   * it after a transfer, which would only add its load to a node that has that of a failed one.
+   */
+  private boolean hasQuorumWithoutLeader(Replica replica) {
     RaftNode raft = replica.getRaft();
-    long supporterCount =
+    long otherVoterCount =
         raft.configuration().voters().stream()
             .filter(
                 nodeId ->
                     nodeId != raft.leaderId() && health.getState(nodeId) != PeerHealth.State.DOWN)
             .count();
-    return canLead(replica)
-        && supporterCount >= raft.configuration().quorumSize()
-        && raft.challengeLeader();
+    return otherVoterCount >= raft.configuration().quorumSize();
   }
 
   private void requestLeadership() {
@@ -160,10 +171,19 @@ public final class LeaderBalancer {
     }
     Replica replica = candidates.get(loop.getRandom().nextInt(candidates.size()));
     int leaderId = replica.getRaft().leaderId();
-    boolean usesRamp = loop.getNode().getPlatform().isWarmingUp() && !health.isCold(leaderId);
-    if (!usesRamp || ramp.tryAcquireStep(loop.getNowNs())) {
+    boolean usesRamp =
+        (loop.getNode().getPlatform().isWarmingUp() || !ramp.hasEndedFirstStep(loop.getNowNs()))
+            && !health.isCold(leaderId);
+    if (!usesRamp || ramp.tryAcquireShard(loop.getNowNs(), countLedShards())) {
       sendRequest(replica, false, usesRamp ? ramp.getLatencyNs() : 0);
     }
+  }
+
+  private long countLedShards() {
+    Topology topology = loop.getTopology();
+    return IntStream.range(0, topology.getShardCount())
+        .filter(shard -> topology.getLeader(shard) == loop.getNodeId())
+        .count();
   }
 
   private void requestExpeditedShards() {

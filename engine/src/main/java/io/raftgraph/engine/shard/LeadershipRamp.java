@@ -4,9 +4,9 @@ import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Returns leadership to a node that is warming up one shard at a time, and only while it commits
- * about as fast as the present leader. Peer health cannot decide that, because a node's probes are
- * fast until it has the load. One per node. Thread-safe. See journal/warm-start.md.
+ * Returns leadership to a node that is warming up in steps, and only while it commits about as fast
+ * as the present leader. Peer health cannot decide that, because a node's probes are fast until it
+ * has the load. One per node. Thread-safe. See journal/warm-start.md.
  */
 final class LeadershipRamp {
   /** Long enough for clients to follow a shard, and for its load to show in the latency. */
@@ -20,7 +20,9 @@ final class LeadershipRamp {
   /** Also rises gradually, so that one slow interval here makes no slow requester look fast. */
   private final long[] smoothedLatenciesNsByLoop;
 
+  private long firstStepEndNs = Long.MAX_VALUE;
   private long nextStepNs;
+  private long remainingShardCount;
 
   LeadershipRamp(int loopCount) {
     latenciesNsByLoop = new long[loopCount];
@@ -38,13 +40,22 @@ final class LeadershipRamp {
     return Arrays.stream(latenciesNsByLoop).max().orElseThrow();
   }
 
-  /** Returns whether this node may ask for another shard while it warms up. */
-  synchronized boolean tryAcquireStep(long nowNs) {
-    if (nowNs < nextStepNs) {
-      return false;
+  /** Before its first shard, a node has not run a leader's code, and so has none to compile. */
+  synchronized boolean hasEndedFirstStep(long nowNs) {
+    return nowNs >= firstStepEndNs;
+  }
+
+  /**
+   * Returns whether this node may ask for another shard while it warms up. A step adds one shard,
+   * or half of {@code ledShardCount} if that is more.
+   */
+  synchronized boolean tryAcquireShard(long nowNs, long ledShardCount) {
+    if (nowNs >= nextStepNs) {
+      nextStepNs = nowNs + STEP_INTERVAL_NS;
+      firstStepEndNs = Math.min(firstStepEndNs, nextStepNs);
+      remainingShardCount = Math.max(1, ledShardCount / 2);
     }
-    nextStepNs = nowNs + STEP_INTERVAL_NS;
-    return true;
+    return remainingShardCount-- > 0;
   }
 
   /** Returns whether this node should give a shard to one with {@code requesterLatencyNs}. */

@@ -111,6 +111,25 @@ class LeaderTransferTest {
   }
 
   @Test
+  void stepsOfANodeThatWarmsUpGrowWithItsShards() {
+    Scheduler scheduler = new Scheduler(new SplittableRandom(1));
+    Profile profile =
+        new Profile(3, 48, 3, 256, 2, DELAY_NS, DELAY_NS, SECOND_NS, List.of(), Map.of());
+    try (Simulation simulation = new Simulation(scheduler, profile, new Coverage())) {
+      Machine machine = simulation.cluster.getMachine(2);
+      scheduler.runFor(SECOND_NS);
+      machine.isWarmingUp = true;
+      simulation.cluster.crashNode(machine, SECOND_NS);
+
+      assertThat(scheduler.runUntil(() -> countLeaderships(machine) > 0, 8 * SECOND_NS)).isTrue();
+      // One shard per step would take 7.5 s.
+      assertThat(scheduler.runUntil(() -> countLeaderships(machine) == 16, 7 * SECOND_NS)).isTrue();
+      machine.isWarmingUp = false;
+      simulation.healAndCheck();
+    }
+  }
+
+  @Test
   void busyClusterGivesAColdNodeNoShardAndStopsNoOtherNode() {
     Scheduler scheduler = new Scheduler(new SplittableRandom(1));
     Profile profile =
@@ -147,11 +166,10 @@ class LeaderTransferTest {
   }
 
   private static long countLeaderships(Machine machine) {
-    return IntStream.range(0, 12)
-        .filter(
-            shard ->
-                machine.process != null
-                    && machine.process.hasReplicaMatching(shard, Replica::isLeader))
-        .count();
+    return machine.process == null
+        ? 0
+        : IntStream.range(0, machine.process.getTopology().getShardCount())
+            .filter(shard -> machine.process.hasReplicaMatching(shard, Replica::isLeader))
+            .count();
   }
 }

@@ -4,6 +4,7 @@ import static io.raftgraph.testing.simulation.Scheduler.MILLISECOND_NS;
 import static io.raftgraph.testing.simulation.Scheduler.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.raftgraph.engine.runtime.PeerHealth;
 import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.protocol.v1.Problem;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -80,6 +82,22 @@ class SlowNodeTest {
             scheduler.runUntil(
                 () -> slowMachines.stream().allMatch(this::leadsAShard), 4 * SECOND_NS))
         .isTrue();
+  }
+
+  @Test
+  void slowLeaderKeepsAShardWhoseQuorumNeedsIt() {
+    List<Integer> replicaNodes = cluster.findNewestTopology().orElseThrow().getReplicaNodes(0);
+    Machine leader = cluster.getMachine(replicaNodes.getFirst());
+    BooleanSupplier leadsShard = () -> leader.process.hasReplicaMatching(0, Replica::isLeader);
+    cluster.crashNode(cluster.getMachine(replicaNodes.getLast()), 4 * SECOND_NS);
+    leader.extraNetworkDelayNs = 20 * MILLISECOND_NS;
+
+    assertThat(scheduler.runUntil(() -> !leadsShard.getAsBoolean(), 3 * SECOND_NS)).isFalse();
+    assertThat(leader.process.getEngine().getNode().getPeerHealth().getState(leader.nodeId))
+        .isEqualTo(PeerHealth.State.SLOW);
+
+    assertThat(scheduler.runUntil(() -> !leadsShard.getAsBoolean(), 5 * SECOND_NS)).isTrue();
+    leader.extraNetworkDelayNs = 0;
   }
 
   @Test
