@@ -108,7 +108,7 @@ public final class ServerSettings {
       Setting.ofDuration(
           "node.cycle_interval",
           "1ms",
-          "While a node is busy: the least time between two WAL syncs, and between two cycles of an event loop, at high CPU utilization. With spare CPU they are closer. A lower value uses more CPU to shorten writes.");
+          "While a node is busy: the least time between two WAL syncs, and between two cycles of an event loop, when its CPUs are nearly saturated. With spare CPU time they are closer, down to 0. A lower value uses more CPU to shorten writes.");
   public static final Setting<Boolean> ASYNC_TEARDOWN =
       Setting.ofBoolean(
           "node.async_teardown",

@@ -20,6 +20,8 @@ public final class LoadMonitor {
   private final RateTrigger rateTrigger = new RateTrigger();
   private long requestCount;
   private long cpuTimeNs;
+  private long runQueueNs;
+  private double runQueueShare;
   private long sampleTimeNs = System.nanoTime();
   private volatile double utilization;
 
@@ -40,15 +42,28 @@ public final class LoadMonitor {
             - cpuTimeNs;
     sampleTimeNs += elapsedNs;
     cpuTimeNs += usedNs;
-    double sample = (double) usedNs / elapsedNs / loops.size();
-    double previous = utilization;
-    utilization =
-        previous + (sample - previous) * Math.min(1, (double) elapsedNs / SMOOTHING_TIME_NS);
+    utilization = smoothShare(utilization, usedNs, elapsedNs);
+    runQueueShare = smoothShare(runQueueShare, takeRunQueueNs(), elapsedNs);
     pacer.setUtilization(utilization);
+    pacer.setCpuDemand(utilization + runQueueShare);
 
     long newRequestCount = loops.stream().mapToLong(ServerLoop::getRequestCount).sum();
     rateTrigger.addSample(elapsedNs, newRequestCount - requestCount, utilization);
     requestCount = newRequestCount;
     pacer.setRateHigh(rateTrigger.isActive());
+  }
+
+  /** Returns how long the loops have waited for a CPU since the last call. */
+  private long takeRunQueueNs() {
+    long previousNs = runQueueNs;
+    runQueueNs =
+        loops.stream().mapToLong(loop -> ThreadStat.readRunQueueNs(loop.getKernelThreadId())).sum();
+    return Math.max(0, runQueueNs - previousNs);
+  }
+
+  /** Moves {@code share} towards the share of {@code elapsedNs} that {@code sumNs} is per loop. */
+  private double smoothShare(double share, long sumNs, long elapsedNs) {
+    double sample = (double) sumNs / elapsedNs / loops.size();
+    return share + (sample - share) * Math.min(1, (double) elapsedNs / SMOOTHING_TIME_NS);
   }
 }

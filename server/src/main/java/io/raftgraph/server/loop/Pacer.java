@@ -10,20 +10,18 @@ import org.agrona.collections.Int2IntHashMap;
  * rate ({@link RateTrigger}). Thread-safe.
  *
  * <p>A thread that reacts to every message pays for a wake-up and several system calls per message.
- * With few requests in progress there is nothing to batch, and no thread waits. See
- * journal/batching.md and journal/cheaper-writes.md.
+ * With few requests in progress, or with CPU time to spare, no thread waits. See
+ * journal/batching.md and journal/write-chain.md.
  */
 public final class Pacer {
   /** The unanswered requests from which the node counts as busy. */
   private static final int MIN_CONCURRENCY = 24;
 
-  /** The utilization from which cycles are a whole interval apart. */
-  private static final double FULL_INTERVAL_UTILIZATION = 0.85;
+  /** Up to this CPU demand, a node can afford a cycle for each message. */
+  private static final double MAX_UNPACED_DEMAND = 0.72;
 
-  /** Up to this utilization the CPUs can afford {@link #MIN_INTERVAL_SHARE} of the interval. */
-  private static final double MIN_INTERVAL_UTILIZATION = 0.5;
-
-  private static final double MIN_INTERVAL_SHARE = 0.4;
+  /** The CPU demand from which cycles are a whole interval apart. */
+  private static final double FULL_INTERVAL_DEMAND = 0.9;
 
   /** With a packet gap, shorter cycles would not send sooner. */
   private static final double MIN_INTERVAL_SHARE_WITH_GAP = 0.6;
@@ -36,6 +34,9 @@ public final class Pacer {
    * virtual machines; see journal/cheaper-writes.md.
    */
   private static final long POLL_INTERVAL_NS = TimeUnit.MICROSECONDS.toNanos(200);
+
+  /** Each sync writes a whole block, so this bounds the extra bytes on a fast disk. */
+  private static final long MIN_SYNC_INTERVAL_NS = TimeUnit.MICROSECONDS.toNanos(200);
 
   private static final long BUSY_PERIOD_NS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long REPORT_PERIOD_NS = TimeUnit.MILLISECONDS.toNanos(5);
@@ -107,15 +108,31 @@ public final class Pacer {
   /** Sets the share of their CPUs that the loops use. Only one thread may call this. */
   void setUtilization(double utilization) {
     isUtilizationHigh = utilization >= (isUtilizationHigh ? LOW_UTILIZATION : HIGH_UTILIZATION);
-    double growth =
-        (utilization - MIN_INTERVAL_UTILIZATION)
-            / (FULL_INTERVAL_UTILIZATION - MIN_INTERVAL_UTILIZATION);
-    double intervalShare =
+  }
+
+  /**
+   * Sets the share of the time in which the loops run or wait for a CPU. The interval grows with
+   * the square of its excess, because the first 0.1 ms saves the most CPU time.
+   */
+  void setCpuDemand(double demand) {
+    double excess =
         Math.clamp(
-            MIN_INTERVAL_SHARE + (1 - MIN_INTERVAL_SHARE) * growth,
-            packetGapNs == 0 ? MIN_INTERVAL_SHARE : MIN_INTERVAL_SHARE_WITH_GAP,
-            1);
-    cycleIntervalNs = (long) (maxIntervalNs * intervalShare);
+            (demand - MAX_UNPACED_DEMAND) / (FULL_INTERVAL_DEMAND - MAX_UNPACED_DEMAND), 0, 1);
+    double minShare = packetGapNs == 0 ? 0 : MIN_INTERVAL_SHARE_WITH_GAP;
+    cycleIntervalNs = (long) (maxIntervalNs * Math.max(minShare, excess * excess));
+  }
+
+  /**
+   * Returns whether a busy loop without input blocks until some arrives. With longer cycles it only
+   * sleeps, so that no other thread pays for waking it.
+   */
+  boolean allowsBlockingPoll() {
+    return cycleIntervalNs < POLL_INTERVAL_NS;
+  }
+
+  /** Returns whether a cycle that began at {@code startNs} has time for a deferred task. */
+  boolean hasTimeForDeferredTask(long startNs, long nowNs) {
+    return nowNs - startNs <= Math.max(cycleIntervalNs, POLL_INTERVAL_NS);
   }
 
   /**
@@ -149,7 +166,8 @@ public final class Pacer {
 
   /** Sleeps until a busy node's next WAL sync is due, if the last one began at {@code startNs}. */
   public void sleepAfterSync(long startNs) {
-    sleepUntil(startNs + (packetGapNs == 0 ? cycleIntervalNs : maxIntervalNs));
+    long minIntervalNs = packetGapNs == 0 ? MIN_SYNC_INTERVAL_NS : maxIntervalNs;
+    sleepUntil(startNs + Math.min(Math.max(cycleIntervalNs, minIntervalNs), maxIntervalNs));
   }
 
   static void sleepUntil(long endNs) {

@@ -10,6 +10,8 @@ import io.raftgraph.engine.Engine;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ErrorCode;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -19,8 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The thread of one event loop. Each iteration polls its sockets, runs one cycle of the engine and
- * writes the output. It blocks in the poll while nothing is due; on a busy node it sleeps between
- * iterations instead, and {@linkplain #awaitNextCycle polls} a few times during that sleep.
+ * writes the output. It blocks in the poll while nothing is due; on a node that is short of CPU
+ * time it sleeps between iterations instead, and {@linkplain #awaitNextCycle polls} a few times
+ * during that sleep.
  */
 public final class ServerLoop extends FastThreadLocalThread {
   /** Data that waits to be written to a peer. */
@@ -32,6 +35,8 @@ public final class ServerLoop extends FastThreadLocalThread {
   private static final long TIME_SLICE_US = 700;
   private static final long NON_BLOCKING = -1;
   private static final long UNATTACHED_POLL_NS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   private final int index;
   private final int loopCount;
@@ -228,14 +233,29 @@ public final class ServerLoop extends FastThreadLocalThread {
     while (!ioLoop.isTerminated()) {
       long startNs = System.nanoTime();
       isBusy = pacer.isBusy(startNs);
-      ioLoop.run(delayNs <= 1 || isBusy ? NON_BLOCKING : delayNs);
+      long blockedNs = pollSockets(startNs, delayNs);
+      startNs += blockedNs;
       delayNs = runCycle(startNs);
       if (isBusy) {
         long cycleSpareNs = pacer.getSpareNs(startNs, System.nanoTime(), delayNs == 0 ? 0 : 1);
         long pollingNs = delayNs == 0 ? 0 : awaitNextCycle(startNs);
-        spareNs.setRelease(spareNs.getPlain() + cycleSpareNs - pollingNs);
+        spareNs.setRelease(spareNs.getPlain() + blockedNs + cycleSpareNs - pollingNs);
       }
     }
+  }
+
+  /** Waits for input for up to {@code delayNs}, and returns how long a busy loop was blocked. */
+  private long pollSockets(long startNs, long delayNs) {
+    boolean mayBlock = delayNs > 1 && (!isBusy || pacer.allowsBlockingPoll());
+    if (!mayBlock || !isBusy) {
+      ioLoop.run(mayBlock ? delayNs : NON_BLOCKING);
+      return 0;
+    }
+    // The poll also handles the input that ends it.
+    long startCpuNs = THREADS.getCurrentThreadCpuTime();
+    ioLoop.run(delayNs);
+    long cpuNs = THREADS.getCurrentThreadCpuTime() - startCpuNs;
+    return Math.max(0, System.nanoTime() - startNs - cpuNs);
   }
 
   /**
@@ -319,7 +339,7 @@ public final class ServerLoop extends FastThreadLocalThread {
     EngineLoop engine = engineLoop;
     while (engine != null
         && delayNs > 0
-        && (!isBusy || pacer.getSpareNs(startNs, System.nanoTime(), 1) >= 0)
+        && (!isBusy || pacer.hasTimeForDeferredTask(startNs, System.nanoTime()))
         && engine.getDeferredTasks().runNextTask()) {
       delayNs = 1;
     }

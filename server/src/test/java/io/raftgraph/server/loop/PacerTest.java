@@ -23,23 +23,33 @@ class PacerTest {
   }
 
   @Test
-  void cyclesGrowWithTheUtilizationUpToTheInterval() {
+  void cyclesGrowWithTheCpuDemandFromZeroToTheInterval() {
     assertThat(
-            Stream.of(0.1, 0.675, 0.9)
+            Stream.of(0.1, 0.7, 0.81, 0.95)
                 .map(
-                    utilization -> {
-                      pacer.setUtilization(utilization);
+                    demand -> {
+                      pacer.setCpuDemand(demand);
                       return Math.round(pacer.getSpareNs(0, 0, 1) / 1000.0);
                     }))
-        .containsExactly(240L, 420L, 600L);
+        .containsExactly(0L, 0L, 150L, 600L);
+  }
+
+  @Test
+  void unpacedLoopBlocksAndStillHasTimeForDeferredTasks() {
+    pacer.setCpuDemand(0.5);
+
+    assertThat(pacer.allowsBlockingPoll()).isTrue();
+    assertThat(pacer.hasTimeForDeferredTask(0, 100_000)).isTrue();
+    assertThat(pacer.hasTimeForDeferredTask(0, 500_000)).isFalse();
   }
 
   @Test
   void clusterWithAPacketGapKeepsLongerCycles() {
     pacer.setPeerCount(29);
-    pacer.setUtilization(0.1);
+    pacer.setCpuDemand(0.1);
 
     assertThat(Math.round(pacer.getCycleIntervalNs() / 1000.0)).isEqualTo(360);
+    assertThat(pacer.allowsBlockingPoll()).isFalse();
   }
 
   @Test
