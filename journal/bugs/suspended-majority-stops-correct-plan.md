@@ -1,8 +1,7 @@
-# Lost nodes that resume from a suspension stop a correct `force-leader` (open)
+# Lost nodes that returned from a suspension stopped the survivor of a correct plan
 
-- Found by: the tester of the [fence's new rules](../abandoned-histories.md) (model).
-- Shows as: Two of three nodes are suspended with their monotonic clocks, and not powered off. After `force-leader` they resume, serve the abandoned history, and the survivor fences itself. It keeps its data. With 0.4.0, both sides served.
-- Cause: `Fence.showsMajorityWasNeverLost` compares the majority's age with the plan's, and that age includes all time before the suspension.
-- Not undone: Without the rule, a mistaken plan goes on serving after an ordinary partition heals, which is the likelier case. Now only one side serves in either.
-- Untried: Count a step of the wall clock against the monotonic clock as a gap in that age.
-- Test: None yet.
+- Found by: independent tester (model). No release had the stop.
+- Showed as: Two of three nodes were suspended with their monotonic clocks, and `admin force-leader` ran on the third. When they resumed, they served the abandoned history, and the survivor fenced itself.
+- Cause: The age of their majority included all time before the suspension, so it exceeded the age of the plan.
+- Fix: [Three rules](../suspended-machines.md): that age counts only from the last contact with the survivor, and starts again after a step of the wall clock or a notice that shows a stopped clock.
+- Test: The three tests of a suspended majority in `FenceEvidenceTest`. `RecoverySimulation` now excuses a fenced member only if it reports a cut-off majority, and that majority had no outage of 3 s since the member started the plan.

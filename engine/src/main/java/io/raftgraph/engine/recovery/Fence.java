@@ -34,7 +34,7 @@ import org.slf4j.LoggerFactory;
  * ends, unless it belongs to a connected majority of the nodes, or the plan is independent of its
  * own, this is not the node that has just returned, and the other side has not decided to go on. A
  * decision to go on serving outlasts a restart. The members of a plan stop if the majority that
- * they gave up has never stopped serving. No decision uses a wall clock.
+ * they gave up has never stopped serving. No decision compares the wall clocks of two nodes.
  */
 final class Fence implements Topology.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(Fence.class);
@@ -46,6 +46,12 @@ final class Fence implements Topology.Listener {
    * Nodes that return together hear of a plan within this time, before they count as a majority.
    */
   private static final long MIN_MAJORITY_AGE_NS = TimeUnit.SECONDS.toNanos(3);
+
+  /** A suspension of this length ends the age of a majority, as a pause does. */
+  private static final long MIN_SUSPENSION_NS = TimeUnit.SECONDS.toNanos(2);
+
+  /** For this long after a node has started a plan, its other loops may still answer probes. */
+  private static final long PLAN_SWITCH_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
   /** A process that is older than this has not just returned. */
   private static final long RETURN_PERIOD_NS = TimeUnit.SECONDS.toNanos(30);
@@ -81,6 +87,9 @@ final class Fence implements Topology.Listener {
 
   private boolean hasMetCutOffMajority;
 
+  /** When a notice last showed that this machine had just been suspended with all its clocks. */
+  private long resumeTimeNs;
+
   /** Blocks. */
   Fence(EngineLoop loop, PlanStore store, Runnable onFenceChanged) {
     this.loop = loop;
@@ -102,7 +111,7 @@ final class Fence implements Topology.Listener {
     loop.getMessenger()
         .register(
             MessageType.PLAN_NOTICE,
-            (_, _, _, body) -> onNotice(body.readMessage(PlanNotice.parser())));
+            (peerId, _, _, body) -> onNotice(peerId, body.readMessage(PlanNotice.parser())));
     loop.getTopology().addListener(this);
     loop.getNode().addProblemSource(this::listProblems);
   }
@@ -147,15 +156,22 @@ final class Fence implements Topology.Listener {
                   .setPlan(RecoveryPlans.getPlan(map))
                   .setRunningNs(loop.getNowNs() - planStartNs)
                   .setMajority(isMajorityWith(listStablePeers(List.of())))
-                  .setMajorityAgeNs(computeMajorityAgeNs())
+                  // The time before the last contact proves nothing: a suspension may have followed.
+                  .setMajorityAgeNs(Math.min(computeMajorityAgeNs(), getContactAgeNs(peerId)))
                   .addAllIgnoredPlanIds(ignoredPlans.stream().map(RecoveryPlan::getId).toList())
                   .addAllPlanIds(RecoveryPlans.listPlanIds(map))
                   .build());
     }
   }
 
-  private void onNotice(PlanNotice notice) {
+  private void onNotice(int peerId, PlanNotice notice) {
     RecoveryPlan plan = notice.getPlan();
+    // The peer answers no probe while it runs another plan, so this node's clock has stood still.
+    if (isRival(plan)
+        && getContactAgeNs(peerId)
+            < Math.min(notice.getRunningNs() - PLAN_SWITCH_NS, MIN_MAJORITY_AGE_NS)) {
+      resumeTimeNs = loop.getNowNs();
+    }
     // Both sides may have decided to go on, each on a late notice or after a long partition.
     boolean isOwnPlanIgnored =
         notice.getIgnoredPlanIdsList().contains(loop.getTopology().getPlanId());
@@ -234,23 +250,32 @@ final class Fence implements Topology.Listener {
 
   /** Returns the peers that run this node's plan, and have been connected for long enough. */
   private List<Integer> listStablePeers(List<Integer> excludedNodes) {
-    PeerHealth health = loop.getNode().getPeerHealth();
     return loop.getTopology().getClusterMap().getNodesList().stream()
         .map(NodeInfo::getId)
         .filter(nodeId -> !excludedNodes.contains(nodeId))
-        .filter(nodeId -> health.getUpDurationNs(nodeId) >= MIN_MAJORITY_AGE_NS)
+        .filter(nodeId -> getUpDurationNs(nodeId) >= MIN_MAJORITY_AGE_NS)
         .toList();
   }
 
+  private long getUpDurationNs(int peerId) {
+    return Math.min(
+        loop.getNode().getPeerHealth().getUpDurationNs(peerId),
+        loop.getNowNs()
+            - Math.max(resumeTimeNs, loop.getSuspensions().getResumeTimeNs(MIN_SUSPENSION_NS)));
+  }
+
+  private long getContactAgeNs(int peerId) {
+    return loop.getNode().getPeerHealth().getAnsweredProbeAgeNs(peerId, loop.getNowNs());
+  }
+
   private long computeMajorityAgeNs() {
-    PeerHealth health = loop.getNode().getPeerHealth();
     List<Integer> peers =
         listStablePeers(List.of()).stream()
-            .sorted(Comparator.comparingLong(health::getUpDurationNs).reversed())
+            .sorted(Comparator.comparingLong(this::getUpDurationNs).reversed())
             .toList();
     return IntStream.range(0, peers.size())
         .filter(index -> isMajorityWith(peers.subList(0, index + 1)))
-        .mapToLong(index -> health.getUpDurationNs(peers.get(index)))
+        .mapToLong(index -> getUpDurationNs(peers.get(index)))
         .findFirst()
         .orElse(0);
   }

@@ -138,6 +138,15 @@ public final class PeerHealth {
     return record != null && record.answeredProbeTimeNs > timeNs;
   }
 
+  /**
+   * Returns the time since this node sent the last probe that a peer has answered. It is over a
+   * century if there is none.
+   */
+  public long getAnsweredProbeAgeNs(int nodeId, long nowNs) {
+    PeerRecord record = findRecord(nodeId);
+    return nowNs - (record == null ? PeerRecord.NEVER : record.answeredProbeTimeNs);
+  }
+
   boolean isSaturated(int nodeId) {
     if (nodeId == ownNodeId) {
       // Other processes can keep the utilization low.

@@ -37,12 +37,54 @@ class FenceEvidenceTest {
   void machineThatWasSuspendedWithItsClocksIsFencedWhenItResumesAlone() {
     try (BlockingCluster cluster = startCluster(3)) {
       cluster.pauseNode(3, ABSENCE.multipliedBy(10));
-      cluster.pauseNode(2, ABSENCE);
-      cluster.cluster.getMachine(2).process.advanceClock(-ABSENCE.toNanos());
+      cluster.beginSuspension(2, ABSENCE, false);
       cluster.forceLeader(1);
       cluster.runFor(ABSENCE);
 
       assertThat(listFencedNodes(cluster)).containsExactly(2);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void suspendedMajorityIsFencedAndDoesNotStopThePlan(boolean stopsWallClocks) {
+    try (BlockingCluster cluster = startCluster(3)) {
+      cluster.runFor(ABSENCE);
+      suspendMajority(cluster, stopsWallClocks);
+      cluster.forceLeader(1);
+      cluster.runFor(ABSENCE.multipliedBy(2));
+
+      assertThat(listFencedNodes(cluster)).containsExactly(2, 3);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void suspendedMajorityThatResumesInAPartitionDoesNotStopThePlan(boolean stopsWallClocks) {
+    try (BlockingCluster cluster = startCluster(3)) {
+      cluster.runFor(ABSENCE);
+      suspendMajority(cluster, stopsWallClocks);
+      cluster.forceLeader(1);
+      cluster.isolateNode(1);
+      cluster.runFor(ABSENCE.multipliedBy(2));
+      cluster.healNetwork();
+      cluster.runFor(Duration.ofSeconds(5));
+
+      assertThat(listFencedNodes(cluster)).doesNotContain(1);
+    }
+  }
+
+  @Test
+  void majorityThatWasCutOffAndThenSuspendedIsFenced() {
+    try (BlockingCluster cluster = startCluster(3)) {
+      cluster.isolateNode(1);
+      cluster.runFor(ABSENCE.multipliedBy(2));
+      suspendMajority(cluster, false);
+      cluster.forceLeader(1);
+      cluster.healNetwork();
+      cluster.runFor(ABSENCE.multipliedBy(2));
+
+      assertThat(listFencedNodes(cluster)).containsExactly(2, 3);
     }
   }
 
@@ -152,6 +194,12 @@ class FenceEvidenceTest {
     BlockingCluster cluster = new BlockingCluster(1, nodeCount, 3, Map.of());
     cluster.runFor(Duration.ofSeconds(5));
     return cluster;
+  }
+
+  private static void suspendMajority(BlockingCluster cluster, boolean stopsWallClocks) {
+    for (int nodeId : List.of(2, 3)) {
+      cluster.beginSuspension(nodeId, ABSENCE, stopsWallClocks);
+    }
   }
 
   private static List<Integer> listFencedNodes(BlockingCluster cluster) {
