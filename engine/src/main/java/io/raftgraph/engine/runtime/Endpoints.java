@@ -73,6 +73,11 @@ public final class Endpoints {
     this.loop = loop;
   }
 
+  /** Returns whether a late copy of a request of {@code requestType} can undo a later request. */
+  public static boolean isUnconditionalCommand(Class<?> requestType) {
+    return UNCONDITIONAL_COMMANDS.contains(requestType);
+  }
+
   /** Registers a handler that can avoid creating generated messages. */
   public void registerEncoded(Class<? extends MessageLite> requestType, EncodedHandler handler) {
     handlers.put(requestType, handler);

@@ -13,6 +13,7 @@ import io.raftgraph.server.connection.ConnectionLimiter;
 import io.raftgraph.server.connection.TrackedConnection;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The state that the calls of one gRPC connection share. Confined to the connection's loop. */
@@ -28,12 +29,14 @@ public final class GrpcConnection {
   private final PacedFlusher flusher = new PacedFlusher(this::runQueuedSends);
   private final @Nullable TrackedConnection connection;
   private @Nullable TrackedConnection unauthenticatedConnection;
+  private final @Nullable ClientPings pings;
 
   private GrpcConnection(SendBudget totalBudget, @Nullable TrackedConnection connection) {
     this.totalBudget = totalBudget;
     this.sendBudget = totalBudget.createConnectionBudget();
     this.connection = connection;
     this.unauthenticatedConnection = connection;
+    this.pings = connection == null ? null : ClientPings.install(connection.getPipeline());
   }
 
   /**
@@ -83,6 +86,11 @@ public final class GrpcConnection {
   /** Like {@link #createDirectWriter}. */
   @Nullable DirectMessageReader createDirectReader(DirectMessageReader.Receiver receiver) {
     return connection == null ? null : new DirectMessageReader(connection.getPipeline(), receiver);
+  }
+
+  /** Completes with whether the client has answered a PING in time. */
+  CompletableFuture<Boolean> pingClient() {
+    return pings == null ? CompletableFuture.completedFuture(false) : pings.sendPing();
   }
 
   SendBudget createBatchBudget() {

@@ -4,6 +4,7 @@ import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;
 import io.raftgraph.engine.admission.RequestPriority;
+import io.raftgraph.engine.runtime.Endpoints;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.v1.ErrorCode;
@@ -18,6 +19,11 @@ import java.util.concurrent.atomic.LongAdder;
 
 /** Passes the request of a unary call to the loop of its connection, and sends the answer. */
 final class UnaryListener extends ServerCall.Listener<byte[]> {
+  private static final ErrorDetail SILENT_CLIENT_REFUSAL =
+      Errors.createDetail(
+          ErrorCode.UNAVAILABLE,
+          "the client did not answer an HTTP/2 PING in time, so the request may be outdated and was not applied; retry, or send raftgraph-deadline-time-ms");
+
   private final RequestDispatcher dispatcher;
   private final ApiMethod method;
   private final ServerCall<byte[], Slice> call;
@@ -86,7 +92,22 @@ final class UnaryListener extends ServerCall.Listener<byte[]> {
           }
         };
     apiCall.setPriority(RequestPriority.of(GuardedCall.isBulk(call), false), 0);
-    dispatcher.dispatchSingle(apiCall, request);
+    if (deadlineTimeMs != Long.MAX_VALUE
+        || !Endpoints.isUnconditionalCommand(method.requestPrototype().getClass())) {
+      dispatcher.dispatchSingle(apiCall, request);
+      return;
+    }
+    // The network may have delayed the request, and the cancellation behind it.
+    connection
+        .pingClient()
+        .thenAccept(
+            isAnswered -> {
+              if (isAnswered) {
+                dispatcher.dispatchSingle(apiCall, request);
+              } else {
+                GuardedCall.closeWithError(call, SILENT_CLIENT_REFUSAL);
+              }
+            });
   }
 
   /** Called once the trailers, which follow the response, are written to the socket. */

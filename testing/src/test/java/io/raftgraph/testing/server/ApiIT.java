@@ -31,6 +31,9 @@ import io.raftgraph.protocol.v1.WriteRequest;
 import io.raftgraph.testing.process.CommandResult;
 import io.raftgraph.testing.process.TestCluster;
 import java.io.IOException;
+import java.util.function.Function;
+import java.time.Duration;
+import io.raftgraph.server.config.HostPort;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Files;
@@ -148,6 +151,29 @@ class ApiIT {
                 "POST /v1/set_edge_ttl HTTP/1.1\nConnection: close\n%s: %s\nContent-Length: %d\n\n%s"
                     .formatted(DeadlineHeader.KEY.name(), deadline, json.length(), json)))
         .startsWith("HTTP/1.1 " + httpStatus);
+  }
+
+  @Test
+  void adminCallWithoutADeadlineRunsOnlyIfItsClientAnswersAPing() throws IOException {
+    int port = HostPort.parse(cluster.getLauncher().getNode(1).grpcAddress()).port();
+    try (DelayingProxy proxy = new DelayingProxy(port);
+        RawGrpcClient client = new RawGrpcClient(proxy.getAddress())) {
+      Function<EdgeTtl.Builder, String> setTtl =
+          ttl ->
+              client.sendRequest(
+                  MaintenanceServiceGrpc.getSetEdgeTtlMethod(),
+                  ttl.setLabel("delayed").build().toByteArray());
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .until(() -> setTtl.apply(EdgeTtl.newBuilder()).equals("OK"));
+      proxy.responseDelay = Duration.ofMillis(2100);
+
+      assertThat(setTtl.apply(EdgeTtl.newBuilder().setTtlMs(Duration.ofDays(365).toMillis())))
+          .isEqualTo("UNAVAILABLE");
+    }
+    assertThat(cluster.sendPost(1, "/v1/list_edge_ttls", "{}").body())
+        .contains("ttls")
+        .doesNotContain("delayed");
   }
 
   @Test
