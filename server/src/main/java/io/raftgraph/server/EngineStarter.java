@@ -24,6 +24,7 @@ import io.raftgraph.server.loop.ServerLoop;
 import io.raftgraph.server.peer.PeerSockets;
 import io.raftgraph.server.security.InitPermit;
 import java.security.SecureRandom;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -119,7 +120,7 @@ final class EngineStarter {
           "the data directory is empty; waiting for 'raftgraph admin init', or until a cluster at the seeds {} has node {}",
           seeds,
           config.getNodeId());
-      pollSeeds(sockets, loop, () -> !decision.isDone());
+      pollSeeds(sockets, loop, List.of(), () -> !decision.isDone());
     }
     Decision start = decision.join();
     restoreArea.close();
@@ -135,15 +136,20 @@ final class EngineStarter {
     return engine;
   }
 
-  /** Asks the seeds periodically on {@code loop}, until {@code isNeeded} returns false. */
-  void pollSeeds(PeerSockets sockets, EventLoop loop, BooleanSupplier isNeeded) {
+  /**
+   * Asks the seeds and {@code knownPeers} periodically on {@code loop}, until {@code isNeeded}
+   * returns false.
+   */
+  void pollSeeds(
+      PeerSockets sockets, EventLoop loop, List<HostPort> knownPeers, BooleanSupplier isNeeded) {
     List<HostPort> seeds = config.settings().get(ServerSettings.SEEDS);
     CompletableFuture<Boolean> ended = new CompletableFuture<>();
     var polling =
         loop.scheduleWithFixedDelay(
             () -> {
               if (isNeeded.getAsBoolean()) {
-                Stream.concat(seeds.stream(), protocol.getFoundingPeers().stream())
+                Stream.of(seeds, knownPeers, protocol.getFoundingPeers())
+                    .flatMap(Collection::stream)
                     .distinct()
                     .forEach(address -> querySeed(sockets, loop, address));
               } else {

@@ -7,6 +7,8 @@ import io.raftgraph.engine.runtime.Endpoints;
 import io.raftgraph.engine.runtime.Settings;
 import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.graph.state.WriteWarmUp;
+import io.raftgraph.server.config.HostPort;
+import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.protocol.v1.NodeInfo;
 import io.raftgraph.server.api.ApiContext;
 import io.raftgraph.server.api.ReceiveBudget;
@@ -36,6 +38,7 @@ import io.raftgraph.server.security.NodeCertificate;
 import io.raftgraph.server.security.TlsContexts;
 import io.raftgraph.server.stream.GrpcStreamHandlers;
 import io.raftgraph.server.stream.HttpSubscriber;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -169,7 +172,10 @@ public final class NodeServer {
         engine, api.authenticator(), starter.isFounder(), AccessTokens::generateToken);
     // Peers refuse a replacement on a new host until replace-node has described it.
     starter.pollSeeds(
-        sockets, api.loops().get(0).getIoLoop(), api.authenticator()::needsSeedAdminDigests);
+        sockets,
+        api.loops().get(0).getIoLoop(),
+        listMetadataPeers(engine.getNode().getControlLoop().getTopology().getClusterMap()),
+        api.authenticator()::needsSeedAdminDigests);
     engine
         .getNode()
         .getLoops()
@@ -207,6 +213,14 @@ public final class NodeServer {
         node.getGrpcAddress(),
         node.getHttpAddress(),
         api.loops().size());
+  }
+
+  private List<HostPort> listMetadataPeers(ClusterMap map) {
+    return map.getNodesList().stream()
+        .filter(node -> node.getId() != config.getNodeId())
+        .filter(node -> map.getMetadataGroup().getNodesList().contains(node.getId()))
+        .map(node -> HostPort.parse(node.getPeerAddress()))
+        .toList();
   }
 
   private void watchMembership(Topology topology) {

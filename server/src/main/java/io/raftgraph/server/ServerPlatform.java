@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.raftgraph.engine.Engine;
+import io.raftgraph.engine.membership.MemberIds;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Platform;
 import io.raftgraph.engine.runtime.Topology;
@@ -27,6 +28,8 @@ import java.time.Instant;
 import java.time.temporal.ChronoField;
 import java.util.EnumMap;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.Locale;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -300,6 +303,11 @@ final class ServerPlatform implements Platform {
       @Override
       public boolean isFenced() {
         return engine.getNode().isFenced();
+      }
+
+      @Override
+      public CompletableFuture<Set<Integer>> readMemberIds() {
+        return MemberIds.readIds(engine.getNode().getControlLoop());
       }
     };
   }

@@ -20,6 +20,7 @@ final class Peer {
   private final PeerLink[] links;
   private volatile HostPort address;
   private volatile boolean isClosed;
+  private volatile boolean isDenied;
 
   /** Null while the cluster map's entry is the one against which the handshakes were checked. */
   private volatile @Nullable String certificateHost;
@@ -63,6 +64,7 @@ final class Peer {
   void connect(HostPort newAddress) {
     address = newAddress;
     isClosed = false;
+    isDenied = false;
     for (PeerLink link : links) {
       link.requestDial();
     }
@@ -78,7 +80,16 @@ final class Peer {
 
   boolean matchesCertificate(Channel channel) {
     String host = certificateHost;
-    return host == null || CertificateHosts.matchesPeer(channel, host);
+    return !isDenied && (host == null || CertificateHosts.matchesPeer(channel, host));
+  }
+
+  /** Stops dialing, and closes the connections, until the next {@link #connect}. */
+  void disconnect() {
+    close();
+    isDenied = true;
+    for (PeerLink link : links) {
+      link.closeMismatchedChannels();
+    }
   }
 
   boolean isClosed() {

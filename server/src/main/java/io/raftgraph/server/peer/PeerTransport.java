@@ -1,6 +1,7 @@
 package io.raftgraph.server.peer;
 
 import io.netty.channel.Channel;
+import io.netty.handler.ssl.SslHandler;
 import io.raftgraph.engine.wire.FeatureRange;
 import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.protocol.v1.NodeInfo;
@@ -10,6 +11,8 @@ import io.raftgraph.server.security.CertificateHosts;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.slf4j.Logger;
@@ -35,6 +38,11 @@ public final class PeerTransport {
     default boolean isFenced() {
       return false;
     }
+
+    /** Reads the ids of the cluster's nodes linearizably, or fails within seconds. */
+    default CompletableFuture<Set<Integer>> readMemberIds() {
+      return CompletableFuture.failedFuture(new UnsupportedOperationException());
+    }
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(PeerTransport.class);
@@ -46,6 +54,7 @@ public final class PeerTransport {
   private final PeerSockets sockets;
   private final Listener listener;
   private final int nodeId;
+  private final UnlistedPeers unlistedPeers;
   private ClusterMap clusterMap;
   private long nextRefusalLogNs = System.nanoTime();
 
@@ -59,6 +68,8 @@ public final class PeerTransport {
     this.listener = listener;
     this.nodeId = sockets.getConfig().getNodeId();
     this.clusterMap = clusterMap;
+    unlistedPeers =
+        new UnlistedPeers(listener::readMemberIds, this::disconnectUnlistedPeer, System::nanoTime);
     sockets.setFeatureLevel(FeatureRange.getLevel(clusterMap));
   }
 
@@ -68,6 +79,11 @@ public final class PeerTransport {
       clusterMap.getNodesList().forEach(this::connectMember);
     }
     sockets.listen(loops, this::acceptConnection);
+    Future<?> _ =
+        loops
+            .get(0)
+            .getIoLoop()
+            .scheduleWithFixedDelay(unlistedPeers::checkAdmittedPeers, 5, 5, TimeUnit.SECONDS);
   }
 
   /** Connects to the new nodes of {@code newMap}, and stops dialing the nodes that left. */
@@ -82,6 +98,7 @@ public final class PeerTransport {
         connectMember(node);
       }
     }
+    unlistedPeers.removeListedPeers(memberIds);
     peers.forEach(
         (id, peer) -> {
           if (!memberIds.contains(id)) {
@@ -170,12 +187,41 @@ public final class PeerTransport {
               .formatted(findPeerAddress(hello), hello.senderNode()));
     } else if (levelConflict.isPresent()) {
       refuseConnection(channel, levelConflict.get());
-    } else {
+    } else if (admitSender(channel, hello.senderNode())) {
       sockets.getDiscoveryHistory().recordConnection(hello.senderNode());
       connectPeer(hello.senderNode(), HostPort.parse(hello.senderAddress()))
           .getLink(hello.loopIndex() % loops.size(), hello.purpose() == PeerHello.Purpose.BULK)
           .acceptChannel(channel);
     }
+  }
+
+  /** Closes {@code channel} unless it returns true. Without TLS, anybody can claim a listed id. */
+  private boolean admitSender(Channel channel, int senderNode) {
+    if (isListed(senderNode) || channel.pipeline().get(SslHandler.class) == null) {
+      return true;
+    }
+    UnlistedPeers.Verdict verdict = unlistedPeers.decideAdmission(senderNode);
+    if (verdict == UnlistedPeers.Verdict.DENIED) {
+      refuseConnection(
+          channel,
+          "node %d is not in the cluster; if it was removed, stop it and delete its data directory"
+              .formatted(senderNode));
+    } else if (verdict == UnlistedPeers.Verdict.PENDING) {
+      channel.close();
+    }
+    return verdict == UnlistedPeers.Verdict.ADMITTED;
+  }
+
+  private synchronized void disconnectUnlistedPeer(int peerId) {
+    Peer peer = peers.get(peerId);
+    if (peer != null && !isListed(peerId)) {
+      LOG.warn("disconnecting node {}, which is not in the cluster", peerId);
+      peer.disconnect();
+    }
+  }
+
+  private boolean isListed(int peerId) {
+    return clusterMap.getNodesList().stream().anyMatch(node -> node.getId() == peerId);
   }
 
   private boolean hasMatchingCertificate(Channel channel, PeerHello hello) {

@@ -21,11 +21,13 @@ public final class Authenticator {
   static final String ROOT_NAME = "root";
   private static final String SCHEME = "Bearer ";
 
+  private record SeedReply(Set<String> adminDigests, long timeNs) {}
+
   private final Optional<Credential> root;
   private volatile Map<String, Principal> principalsByHash = Map.of();
   private volatile List<Credential> credentials = List.of();
   private volatile Set<String> revokedHashes = Set.of();
-  private volatile Set<String> seedAdminDigests = Set.of();
+  private volatile SeedReply seedReply = new SeedReply(Set.of(), 0);
   private final CredentialLease lease;
   private final boolean allowsUnconfirmedRecovery;
   private volatile boolean isLoaded;
@@ -69,7 +71,7 @@ public final class Authenticator {
 
   /** Returns whether {@link #authenticateWithSeed} still depends on the replies of seeds. */
   public boolean needsSeedAdminDigests() {
-    return isEnabled() && !isLoaded;
+    return isEnabled() && (!isLoaded || !isInClusterMap);
   }
 
   public boolean isEnabled() {
@@ -86,7 +88,7 @@ public final class Authenticator {
         && isEnabled()
         && authorization != null
         && !(isNodeCall && isBootstrapAllowed.getAsBoolean())) {
-      if (isNodeCall && !seedAdminDigests.isEmpty()) {
+      if (isNodeCall && !getSeedAdminDigests().isEmpty()) {
         // A seed has answered, so a retry would not help.
         throw new RaftGraphException(Principal.UNAUTHENTICATED);
       }
@@ -113,20 +115,21 @@ public final class Authenticator {
   }
 
   /**
-   * Like {@link #authenticate} for a node call, but a node without credentials also accepts the
-   * admin tokens that a seed has reported. Only a node that is not {@linkplain #setInClusterMap in
-   * its map} may rely on unconfirmed credentials, because its peers refuse it.
+   * Like {@link #authenticate} for a node call, but a node without credentials, or one that is not
+   * {@linkplain #setInClusterMap in its map}, also accepts the admin tokens that a seed has
+   * recently reported. Its peers refuse it, so it cannot confirm its own credentials.
    */
   public Principal authenticateWithSeed(@Nullable String authorization) {
-    if (!isLoaded
+    if (needsSeedAdminDigests()
         && findTokenHash(authorization)
+            .filter(hash -> !revokedHashes.contains(hash))
             .map(AccessTokens::hashToken)
-            .filter(seedAdminDigests::contains)
+            .filter(getSeedAdminDigests()::contains)
             .isPresent()) {
       return new Principal("", List.of(AccessRole.ROLE_ADMIN), () -> false, false);
     }
     Principal principal = authenticate(authorization, true);
-    ErrorDetail refusal = isInClusterMap ? principal.findRefusal(AccessRole.ROLE_ANY) : null;
+    ErrorDetail refusal = principal.findRefusal(AccessRole.ROLE_ANY);
     if (refusal != null) {
       throw new RaftGraphException(refusal);
     }
@@ -148,8 +151,13 @@ public final class Authenticator {
   /** Stores a seed's {@link #listAdminDigests}, unless that is empty. */
   public void updateSeedAdminDigests(List<String> digests) {
     if (!digests.isEmpty()) {
-      seedAdminDigests = Set.copyOf(digests);
+      seedReply = new SeedReply(Set.copyOf(digests), lease.getNowNs());
     }
+  }
+
+  private Set<String> getSeedAdminDigests() {
+    SeedReply reply = seedReply;
+    return lease.isWithinTimeout(reply.timeNs) ? reply.adminDigests : Set.of();
   }
 
   private static Optional<String> findTokenHash(@Nullable String authorization) {

@@ -27,6 +27,11 @@ public final class CredentialLease {
     return getNowNs() - expiryNs < 0;
   }
 
+  /** Returns whether a confirmation at {@code timeNs} would still hold. */
+  boolean isWithinTimeout(long timeNs) {
+    return getNowNs() - timeNs < timeoutNs;
+  }
+
   /** Returns whether the cache has each token whose creation has returned. */
   boolean isRecent() {
     return getAgeNs() < Math.min(timeoutNs, MAX_RECENT_AGE_NS);

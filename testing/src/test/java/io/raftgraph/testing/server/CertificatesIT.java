@@ -23,7 +23,6 @@ import io.raftgraph.server.peer.PeerSockets;
 import io.raftgraph.server.peer.PeerTransport;
 import io.raftgraph.server.security.AccessTokens;
 import io.raftgraph.server.security.TlsContexts;
-import io.raftgraph.testing.ExpectedFailure;
 import io.raftgraph.testing.process.CommandResult;
 import io.raftgraph.testing.process.HttpResult;
 import io.raftgraph.testing.process.TestCluster;
@@ -140,16 +139,21 @@ class CertificatesIT {
   }
 
   @Test
-  @ExpectedFailure(
-      "A certificate of the authority can connect under a node id that is not in the cluster")
   void nodeThatIsNotInTheMapIsRefused() throws IOException {
-    try (TestCluster cluster = startCluster(installCertificates("730d").getParent());
+    Path secrets = installCertificates("730d").getParent();
+    try (TestCluster cluster =
+            TestCluster.start(
+                directory.resolve("cluster"), options -> configureTls(options, secrets));
         ServerLoops loops = new ServerLoops(1, new Pacer(Duration.ZERO))) {
       Map<String, String> settings = ConfigFile.read(cluster.getLauncher().getConfigFile(2));
       settings.put("node.id", "99");
       ServerConfig config = ServerConfig.create(settings, directory, false);
       ClusterMap map = cluster.getClient().getTopology().routing().getClusterMap();
       cluster.killNodes(2);
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .ignoreExceptions()
+          .until(() -> cluster.getClient().getStatus().getMetadataGroup().getLeader() % 2 == 1);
       new PeerTransport(
               loops, new PeerSockets(config, TlsContexts.load(config)), map, new IdleListener())
           .start();
@@ -251,7 +255,7 @@ class CertificatesIT {
                         == expectedLineCount);
       }
 
-      if (startCount > 1) {
+      if (startCount > 1 || !hasEmptyDisk) {
         // A node with a stored map can serve before a seed has answered.
         await()
             .atMost(TestCluster.TIMEOUT)

@@ -12,7 +12,6 @@ import io.raftgraph.protocol.v1.CredentialServiceGrpc;
 import io.raftgraph.server.config.HostPort;
 import io.raftgraph.server.config.ServerSettings;
 import io.raftgraph.server.security.AccessTokens;
-import io.raftgraph.testing.ExpectedFailure;
 import io.raftgraph.testing.process.CommandResult;
 import io.raftgraph.testing.process.HttpResult;
 import io.raftgraph.testing.process.TestCluster;
@@ -291,7 +290,6 @@ class RevocationIT {
   }
 
   @Test
-  @ExpectedFailure("A node with a new peer address answers DescribeNode for a revoked admin token")
   void movedNodeThatMissedARevocationRefusesDescribeNode() {
     assertDescribeNodeIsRefusedAfterRevocation(
         Map.of(ServerSettings.PEER.advertisedAddress().key(), "127.0.0.1:1"));
