@@ -30,7 +30,7 @@ Once they meet, one side can stop. These options were reasoned about, and only t
 | `admin force-leader` first asks the other nodes | The command already prefers a node that reaches a majority |
 | The plan's side stops if the majority is older than the plan | That proves that the plan's premise was false. It needs only monotonic clocks, and a late notice errs toward going on |
 
-Between two independent plans without a majority, a side stops if the other has decided to go on. Nothing orders such plans, so the live side may be the one that stops.
+Between two independent plans without a majority, a side stops if the other has decided to go on. If neither has just returned, the plan with the earlier time stops. Nothing else orders such plans, so the live side may be the one that stops.
 Measuring a notice's round trip would have fixed only late notices, and not two processes that meet after a long partition.
 
 ## Writes that only the lost replicas had

@@ -32,9 +32,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A node that learns of a plan without it discards nothing. It stops serving until its process
  * ends, unless it belongs to a connected majority of the nodes, or the plan is independent of its
- * own, this is not the node that has just returned, and the other side has not decided to go on. A
- * decision to go on serving outlasts a restart. The members of a plan stop if the majority that
- * they gave up has never stopped serving. No decision compares the wall clocks of two nodes.
+ * own, this is not the node that has just returned, and the other side has not decided to go on. If
+ * neither has just returned, the earlier plan stops. A decision to go on serving outlasts a
+ * restart. The members of a plan stop if the majority that they gave up has never stopped serving.
  */
 final class Fence implements Topology.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(Fence.class);
@@ -156,7 +156,8 @@ final class Fence implements Topology.Listener {
                   .setPlan(RecoveryPlans.getPlan(map))
                   .setRunningNs(loop.getNowNs() - planStartNs)
                   .setMajority(isMajorityWith(listStablePeers(List.of())))
-                  // The time before the last contact proves nothing: a suspension may have followed.
+                  // The time before the last contact proves nothing: a suspension may have
+                  // followed.
                   .setMajorityAgeNs(Math.min(computeMajorityAgeNs(), getContactAgeNs(peerId)))
                   .addAllIgnoredPlanIds(ignoredPlans.stream().map(RecoveryPlan::getId).toList())
                   .addAllPlanIds(RecoveryPlans.listPlanIds(map))
@@ -190,7 +191,10 @@ final class Fence implements Topology.Listener {
     if (notice.getPlanIdsList().contains(loop.getTopology().getPlanId())) {
       // The members of a successor may still count as connected, but are leaving this node's plan.
       checkMajority(plan, plan.getMembersList(), loop.getNowNs());
-    } else if (notice.getMajority() || isOwnPlanIgnored || hasJustReturned(notice)) {
+    } else if (notice.getMajority()
+        || isOwnPlanIgnored
+        || hasJustReturned(notice)
+        || isLaterPlanOfARunningNode(notice)) {
       checkMajority(plan, List.of(), loop.getNowNs());
     } else {
       ignorePlan(plan);
@@ -220,6 +224,16 @@ final class Fence implements Topology.Listener {
   private boolean hasJustReturned(PlanNotice notice) {
     return loop.getNowNs() - startNs
         < Math.min(notice.getRunningNs() + SAME_START_NS, RETURN_PERIOD_NS);
+  }
+
+  /**
+   * Returns whether the sender has not just returned, and runs the operator's later decision. Both
+   * sides compare the same two times, so a wrong clock can only change which one stops.
+   */
+  private boolean isLaterPlanOfARunningNode(PlanNotice notice) {
+    return notice.getRunningNs() >= RETURN_PERIOD_NS
+        && notice.getPlan().getTimeMs()
+            > RecoveryPlans.getPlan(loop.getTopology().getClusterMap()).getTimeMs();
   }
 
   /**

@@ -295,7 +295,8 @@ final class EarlyDeletionTest {
   }
 
   @Test
-  @ExpectedFailure("an admin call over HTTP without a deadline header runs although the network delayed it")
+  @ExpectedFailure(
+      "an admin call over HTTP without a deadline header runs although the network delayed it")
   void delayedCallDoesNotReplaceALaterTtl() {
     cluster.runFor(Duration.ofSeconds(10));
     cluster.cluster.scheduler.schedule(

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node goes on beside a plan without it only on recent evidence. */
@@ -187,6 +188,23 @@ class FenceEvidenceTest {
       shard.scheduler.runFor(30 * SECOND_NS);
 
       assertThat(survivors).anyMatch(FenceEvidenceTest::isFenced);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,3", "3,1"})
+  void earlierOfTwoIndependentPlansStopsAfterALongPartition(int earlierNode, int laterNode) {
+    try (BlockingCluster cluster = startCluster(3)) {
+      cluster.crashNode(2, Duration.ofDays(1));
+      cluster.isolateNode(earlierNode);
+      cluster.forceLeader(earlierNode);
+      cluster.forceLeader(laterNode);
+      cluster.runFor(ABSENCE.multipliedBy(2));
+      cluster.healNetwork();
+      cluster.runFor(Duration.ofSeconds(5));
+
+      assertThat(isFenced(cluster.cluster.getMachine(earlierNode))).isTrue();
+      assertThat(isFenced(cluster.cluster.getMachine(laterNode))).isFalse();
     }
   }
 
