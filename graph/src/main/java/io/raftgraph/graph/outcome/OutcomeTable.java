@@ -29,8 +29,8 @@ public final class OutcomeTable implements AutoCloseable {
 
   /** The outcomes of one interval of time, which expire together. */
   private static final class Group {
-    final long lastTimeMs;
-    final long endPosition;
+    long lastTimeMs;
+    long endPosition;
 
     /** The monotonic time of the first {@link #recordAge} that saw the group. Not replicated. */
     long presentSinceNs = Long.MAX_VALUE;
@@ -97,10 +97,14 @@ public final class OutcomeTable implements AutoCloseable {
   /** Gives all later outcomes, and the earlier ones of the same group, at least {@code timeMs}. */
   public void advanceTime(long timeMs) {
     long latestTimeMs = Math.max(timeMs, getLatestTimeMs());
-    if (!groups.isEmpty() && getGroupNumber(getLatestTimeMs()) == getGroupNumber(latestTimeMs)) {
-      groups.removeLast();
+    Group last = groups.peekLast();
+    if (last != null && getGroupNumber(last.lastTimeMs) == getGroupNumber(latestTimeMs)) {
+      last.lastTimeMs = latestTimeMs;
+      last.endPosition = records.getTail();
+      last.presentSinceNs = Long.MAX_VALUE;
+    } else {
+      groups.addLast(new Group(latestTimeMs, records.getTail()));
     }
-    groups.addLast(new Group(latestTimeMs, records.getTail()));
   }
 
   /** Returns 0 if everything has expired. */
