@@ -60,6 +60,7 @@ public final class DirectSocket extends ChannelDuplexHandler {
   private @Nullable SSLEngine engine;
 
   private @Nullable FrameReader reader;
+  private boolean isStarted;
   private boolean hasForwardedInput;
   private long writtenBytes;
 
@@ -92,13 +93,17 @@ public final class DirectSocket extends ChannelDuplexHandler {
   }
 
   /**
-   * Starts direct reads and writes, unless the connection uses the JDK's TLS, which may need
-   * further steps between records. The decoder must have received plaintext before.
+   * Starts direct writes, unless the connection uses the JDK's TLS, which may need further steps
+   * between records. The decoder must have received plaintext before.
    */
+  public void startWrites() {
+    isStarted = engine == null || engine instanceof ReferenceCountedOpenSslEngine;
+  }
+
+  /** Like {@link #startWrites}, and also starts direct reads. */
   public void start(FrameReader frameReader) {
-    if (engine == null || engine instanceof ReferenceCountedOpenSslEngine) {
-      reader = frameReader;
-    }
+    startWrites();
+    reader = isStarted ? frameReader : null;
   }
 
   /** Returns the bytes that were passed towards the socket since the previous call. */
@@ -114,7 +119,7 @@ public final class DirectSocket extends ChannelDuplexHandler {
    */
   @SuppressWarnings("ReferenceEquality")
   public @Nullable ByteBuffer tryBeginWrite(int byteCount) {
-    return reader != null
+    return isStarted
             && byteCount <= SocketBuffers.MAX_WRITE_BYTES
             && channel instanceof EpollSocketChannel
             && channel.eventLoop().inEventLoop()
@@ -302,6 +307,7 @@ public final class DirectSocket extends ChannelDuplexHandler {
   }
 
   private void close() {
+    isStarted = false;
     reader = null;
     requireNonNull(context).close();
   }

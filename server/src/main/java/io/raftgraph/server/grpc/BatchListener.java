@@ -234,11 +234,7 @@ final class BatchListener extends ServerCall.Listener<byte[]>
     }
     unansweredCount += writeOffsets.length + readOffsets.length;
     queuedBytes.addAndGet(batch.length);
-    BatchWorker worker = workers[loopIndex];
-    Runnable task =
-        () ->
-            worker.startCalls(
-                batch, writeOffsets, readOffsets, () -> queuedBytes.addAndGet(-batch.length));
+    Runnable task = workers[loopIndex].new CallGroup(batch, writeOffsets, readOffsets, queuedBytes);
     if (loopIndex == loop.getIndex()) {
       task.run();
     } else {
@@ -264,13 +260,25 @@ final class BatchListener extends ServerCall.Listener<byte[]>
   /** Passes results from the calling loop to that of the connection. */
   private void forwardResults(byte[] buffer, int length, int resultCount) {
     byte[] results = Arrays.copyOf(buffer, length);
-    int queuedResultBytes = budget.reserve(results.length);
-    loop.getIoLoop()
-        .execute(
-            () -> {
-              addResults(results, length, resultCount);
-              budget.release(queuedResultBytes);
-            });
+    loop.getIoLoop().execute(new ForwardedResults(results, resultCount));
+  }
+
+  private final class ForwardedResults implements Runnable {
+    private final byte[] results;
+    private final int resultCount;
+    private final int chargedBytes;
+
+    ForwardedResults(byte[] results, int resultCount) {
+      this.results = results;
+      this.resultCount = resultCount;
+      this.chargedBytes = budget.reserve(results.length);
+    }
+
+    @Override
+    public void run() {
+      addResults(results, results.length, resultCount);
+      budget.release(chargedBytes);
+    }
   }
 
   private void addResults(byte[] results, int length, int resultCount) {

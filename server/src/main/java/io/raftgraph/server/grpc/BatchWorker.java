@@ -19,6 +19,7 @@ import io.raftgraph.server.api.SendBudget;
 import io.raftgraph.server.audit.AuditCaller;
 import io.raftgraph.server.loop.ServerLoop;
 import io.raftgraph.server.security.Principal;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,25 +78,39 @@ final class BatchWorker {
   }
 
   /**
-   * Starts the calls at the given offsets of a well-formed {@code batch}: the writes at once, and
-   * the reads after the cycle's output.
+   * Starts the calls at the given offsets of a well-formed batch: the writes at once, and the reads
+   * after the cycle's output. It then subtracts the batch's length from {@code queuedBytes}.
    */
-  void startCalls(byte[] batch, int[] writeOffsets, int[] readOffsets, Runnable onStarted) {
-    if (writeOffsets.length > 0) {
-      startCalls(batch, writeOffsets);
+  final class CallGroup implements Runnable {
+    private final byte[] batch;
+    private final int[] writeOffsets;
+    private final int[] readOffsets;
+    private final AtomicLong queuedBytes;
+    private boolean isAfterOutput;
+
+    CallGroup(byte[] batch, int[] writeOffsets, int[] readOffsets, AtomicLong queuedBytes) {
+      this.batch = batch;
+      this.writeOffsets = writeOffsets;
+      this.readOffsets = readOffsets;
+      this.queuedBytes = queuedBytes;
     }
-    if (readOffsets.length == 0) {
-      onStarted.run();
-      return;
+
+    @Override
+    public void run() {
+      startCalls(batch, isAfterOutput ? readOffsets : writeOffsets);
+      if (isAfterOutput || readOffsets.length == 0) {
+        queuedBytes.addAndGet(-batch.length);
+      } else {
+        isAfterOutput = true;
+        loop.runAfterOutput(this);
+      }
     }
-    loop.runAfterOutput(
-        () -> {
-          startCalls(batch, readOffsets);
-          onStarted.run();
-        });
   }
 
   private void startCalls(byte[] batch, int[] callOffsets) {
+    if (callOffsets.length == 0) {
+      return;
+    }
     BatchCallReader reader = new BatchCallReader();
     dispatcher.beginRequests();
     for (int offset : callOffsets) {

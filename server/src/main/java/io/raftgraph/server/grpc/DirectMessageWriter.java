@@ -19,9 +19,9 @@ import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes a small message of one gRPC stream as one DATA frame, if the connection can take it at
- * once. gRPC's queue, framer and flow controller cost more than the system call and TLS together;
- * see journal/roofline.md. Confined to the connection's loop.
+ * Writes a small message of one gRPC stream as DATA frames, if the connection can take it at once.
+ * gRPC's queue, framer and flow controller cost more than the system call and TLS together; see
+ * journal/roofline.md. Confined to the connection's loop.
  *
  * <p>Every other message goes through gRPC, which therefore still handles all backpressure.
  */
@@ -30,10 +30,11 @@ final class DirectMessageWriter {
   private static final int MESSAGE_PREFIX_BYTES = 5;
 
   /** Every HTTP/2 endpoint accepts such a frame, and it fits into one TLS record. */
-  static final int MAX_MESSAGE_BYTES =
-      Http2CodecUtil.DEFAULT_MAX_FRAME_SIZE
-          - Http2CodecUtil.FRAME_HEADER_LENGTH
-          - MESSAGE_PREFIX_BYTES;
+  private static final int MAX_FRAME_PAYLOAD_BYTES =
+      Http2CodecUtil.DEFAULT_MAX_FRAME_SIZE - Http2CodecUtil.FRAME_HEADER_LENGTH;
+
+  /** No budget is charged for a message that the socket leaves unsent, so it must be small. */
+  static final int MAX_MESSAGE_BYTES = 64 << 10;
 
   private final @Nullable DirectSocket socket;
   private final EmptyFlushFilter filter;
@@ -54,6 +55,9 @@ final class DirectMessageWriter {
    */
   DirectMessageWriter(ChannelPipeline pipeline) {
     socket = DirectSocket.find(pipeline.channel());
+    if (socket != null) {
+      socket.startWrites();
+    }
     context = pipeline.context(EmptyFlushFilter.class);
     filter = (EmptyFlushFilter) context.handler();
     Http2Connection connection = pipeline.get(Http2ConnectionHandler.class).connection();
@@ -70,8 +74,8 @@ final class DirectMessageWriter {
   }
 
   /**
-   * Writes and flushes {@code message}, or returns false if it must go through gRPC. No handler of
-   * the connection may be on the call stack, because it may have written only a part of a frame.
+   * Writes and flushes {@code message}, or returns false if it must go through gRPC. A handler that
+   * has written only a part of a frame has left pending bytes, so it may be on the call stack.
    */
   boolean tryWrite(Slice message) {
     int payloadBytes = MESSAGE_PREFIX_BYTES + message.length();
@@ -84,22 +88,33 @@ final class DirectMessageWriter {
     } catch (Http2Exception e) {
       throw new IllegalStateException("only a positive delta can overflow a window", e);
     }
-    int frameBytes = Http2CodecUtil.FRAME_HEADER_LENGTH + payloadBytes;
-    ByteBuffer output = socket == null ? null : socket.tryBeginWrite(frameBytes);
+    int frameCount = Math.ceilDiv(payloadBytes, MAX_FRAME_PAYLOAD_BYTES);
+    int byteCount = frameCount * Http2CodecUtil.FRAME_HEADER_LENGTH + payloadBytes;
+    ByteBuffer output = socket == null ? null : socket.tryBeginWrite(byteCount);
     if (socket != null && output != null) {
-      socket.finishWrite(encodeFrame(message, output));
+      socket.finishWrite(encodeFrames(message, output));
     } else {
-      ByteBuf frame = context.alloc().ioBuffer(frameBytes);
-      encodeFrame(message, frame.internalNioBuffer(0, frameBytes));
-      context.writeAndFlush(frame.writerIndex(frameBytes), context.voidPromise());
+      ByteBuf frames = context.alloc().ioBuffer(byteCount);
+      encodeFrames(message, frames.internalNioBuffer(0, byteCount));
+      context.writeAndFlush(frames.writerIndex(byteCount), context.voidPromise());
     }
     return true;
   }
 
-  private ByteBuffer encodeFrame(Slice message, ByteBuffer output) {
-    output.putInt((MESSAGE_PREFIX_BYTES + message.length()) << Byte.SIZE | Http2FrameTypes.DATA);
-    output.put((byte) 0).putInt(stream.id()).put((byte) 0).putInt(message.length());
-    return output.put(message.array(), message.offset(), message.length());
+  private ByteBuffer encodeFrames(Slice message, ByteBuffer output) {
+    int length = Math.min(message.length(), MAX_FRAME_PAYLOAD_BYTES - MESSAGE_PREFIX_BYTES);
+    encodeHeader(MESSAGE_PREFIX_BYTES + length, output).put((byte) 0).putInt(message.length());
+    output.put(message.array(), message.offset(), length);
+    for (int offset = message.offset() + length; offset < message.end(); offset += length) {
+      length = Math.min(message.end() - offset, MAX_FRAME_PAYLOAD_BYTES);
+      encodeHeader(length, output).put(message.array(), offset, length);
+    }
+    return output;
+  }
+
+  private ByteBuffer encodeHeader(int payloadBytes, ByteBuffer output) {
+    output.putInt(payloadBytes << Byte.SIZE | Http2FrameTypes.DATA);
+    return output.put((byte) 0).putInt(stream.id());
   }
 
   /**

@@ -6,12 +6,14 @@ import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.GrpcErrors;
 import io.raftgraph.protocol.v1.AccessRole;
 import io.raftgraph.protocol.v1.ChangeStreamsGrpc;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.server.audit.AuditCaller;
 import io.raftgraph.server.security.Principal;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A call of an authorized principal, which the server can end on behalf of the call's handler.
@@ -21,6 +23,10 @@ final class GuardedCall<Q, R> extends ForwardingServerCall.SimpleForwardingServe
   private final Principal principal;
   private final boolean isBulk;
   private final boolean isChangeStream;
+
+  /** Only for {@code SubscribeMany}, which usually has its connection to itself. */
+  private final @Nullable DirectMessageWriter directWriter;
+
   private boolean isClosed;
   private boolean isAborted;
 
@@ -30,6 +36,12 @@ final class GuardedCall<Q, R> extends ForwardingServerCall.SimpleForwardingServe
     this.principal = principal;
     this.isChangeStream =
         ChangeStreamsGrpc.SERVICE_NAME.equals(call.getMethodDescriptor().getServiceName());
+    this.directWriter =
+        ChangeStreamsGrpc.getSubscribeManyMethod()
+                .getFullMethodName()
+                .equals(call.getMethodDescriptor().getFullMethodName())
+            ? GrpcConnection.of(call).createDirectWriter()
+            : null;
   }
 
   /** Returns the principal of a call that has passed {@link GuardInterceptor}. */
@@ -90,8 +102,12 @@ final class GuardedCall<Q, R> extends ForwardingServerCall.SimpleForwardingServe
         abort(refusal);
       }
     }
-    if (!isClosed) {
-      super.sendMessage(message);
+    if (isClosed || (directWriter != null && directWriter.tryWrite((Slice) message))) {
+      return;
+    }
+    super.sendMessage(message);
+    if (directWriter != null) {
+      directWriter.recordQueuedMessage();
     }
   }
 

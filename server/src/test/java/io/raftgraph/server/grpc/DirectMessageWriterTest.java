@@ -15,6 +15,7 @@ import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2FrameAdapter;
 import io.netty.handler.codec.http2.Http2Stream;
 import io.raftgraph.graph.store.Slice;
+import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -66,8 +67,28 @@ class DirectMessageWriterTest {
   }
 
   @Test
-  void refusesMessageAboveOneFrame() {
+  void splitsMessageIntoFramesThatEachFitOneTlsRecord() {
+    byte[] array = new byte[20_001];
+    new Random(1).nextBytes(array);
+
+    assertThat(writer.tryWrite(new Slice().wrap(array, 1, 20_000))).isTrue();
+
+    ByteBuf frames = channel.readOutbound();
+    assertThat(ByteBufUtil.hexDump(frames))
+        .isEqualTo(
+            ("003ff7" + "0000" + "00000003" + "00" + "00004e20")
+                + ByteBufUtil.hexDump(array, 1, 16_370)
+                + ("000e2e" + "0000" + "00000003")
+                + ByteBufUtil.hexDump(array, 16_371, 3630));
+    frames.release();
+    assertThat(getWindowBytes(stream)).isEqualTo(WINDOW_BYTES - 20_005);
+  }
+
+  @Test
+  void refusesMessageAboveTheLimit() throws Http2Exception {
     int maxBytes = DirectMessageWriter.MAX_MESSAGE_BYTES;
+    setWindowBytes(stream, 2 * maxBytes);
+    setWindowBytes(connectionStream, 2 * maxBytes);
     assertThat(writer.tryWrite(Slice.of(new byte[maxBytes + 1]))).isFalse();
     assertThat(writer.tryWrite(Slice.of(new byte[maxBytes]))).isTrue();
   }
