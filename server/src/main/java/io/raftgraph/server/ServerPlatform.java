@@ -84,7 +84,7 @@ final class ServerPlatform implements Platform {
   @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on it; see conf/jvm.options.
   ServerPlatform(ServerLoops loops, NodeDirectories directories, MeterRegistry registry) {
     this.loops = loops;
-    this.dataFiles = new LocalFileSystem(directories.getDataDirectory());
+    this.dataFiles = new LocalFileSystem(directories.getDataDirectory(), this::yieldBeforeRead);
     this.witnessFiles = new LocalFileSystem(directories.getWitnessDirectory());
     this.registry = registry;
     this.walThread = new WalThread(registry, loops.get(0).getPacer());
@@ -270,6 +270,16 @@ final class ServerPlatform implements Platform {
   public void yieldBackgroundTask() {
     if (isBusy() && getUtilization() < MAX_YIELD_UTILIZATION) {
       Thread.yield();
+    }
+  }
+
+  /**
+   * Repairs, index builds and the scrub read megabytes in a row; see journal/tail-latency.md. Other
+   * pools serve requests.
+   */
+  private void yieldBeforeRead() {
+    if (Thread.currentThread().getPriority() == Thread.MIN_PRIORITY) {
+      yieldBackgroundTask();
     }
   }
 

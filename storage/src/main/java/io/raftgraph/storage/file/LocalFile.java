@@ -30,6 +30,9 @@ final class LocalFile implements StorageFile {
 
   @Override
   public void read(long position, ByteBuffer target) {
+    if (target.remaining() >= LocalFileSystem.LARGE_READ_BYTES) {
+      fileSystem.beforeLargeRead.run();
+    }
     long end = position + target.remaining();
     while (target.hasRemaining()) {
       if (executeRead(() -> channel.read(target, end - target.remaining())) < 0) {

@@ -55,7 +55,11 @@ public final class LocalFileSystem implements FileSystem {
   private static final List<ErrorNumber> SPACE_ERRORS =
       List.of(ErrorNumber.ENOSPC, ErrorNumber.EDQUOT);
 
+  /** Copying and verifying this much takes about 0.1 ms. */
+  static final int LARGE_READ_BYTES = 128 << 10;
+
   final LargeWrites largeWrites = new LargeWrites();
+  final Runnable beforeLargeRead;
 
   private final Path root;
   private final AtomicLong spaceErrorCount = new AtomicLong();
@@ -69,6 +73,14 @@ public final class LocalFileSystem implements FileSystem {
 
   /** Creates the directory {@code root} if it is missing. */
   public LocalFileSystem(Path root) {
+    this(root, () -> {});
+  }
+
+  /**
+   * A thread runs {@code beforeLargeRead} before each read of {@link #LARGE_READ_BYTES} or more.
+   */
+  public LocalFileSystem(Path root, Runnable beforeLargeRead) {
+    this.beforeLargeRead = beforeLargeRead;
     this.root = root.toAbsolutePath();
     createDirectories("");
   }

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -30,6 +31,20 @@ class LocalFileTest {
         assertThat(file.getSize()).isEqualTo(size);
         assertThat(file.readBuffer(0, size)).isEqualTo(ByteBuffer.wrap(expected, 0, size));
       }
+    }
+  }
+
+  @Test
+  void onlyALargeReadRunsTheCallback(@TempDir Path directory) {
+    AtomicInteger callCount = new AtomicInteger();
+    FileSystem fileSystem = new LocalFileSystem(directory, callCount::incrementAndGet);
+    try (StorageFile file = fileSystem.open("log", FileSystem.OpenMode.WRITE)) {
+      file.write(0, ByteBuffer.allocate(LocalFileSystem.LARGE_READ_BYTES));
+
+      file.read(0, ByteBuffer.allocate(LocalFileSystem.LARGE_READ_BYTES - 1));
+      assertThat(callCount).hasValue(0);
+      file.read(0, ByteBuffer.allocate(LocalFileSystem.LARGE_READ_BYTES));
+      assertThat(callCount).hasValue(1);
     }
   }
 
