@@ -210,6 +210,26 @@ final class CallDispatcher {
     return true;
   }
 
+  /**
+   * Repeats {@code call}, which an index node leaves unanswered, on a replica, once. That needs no
+   * budget, because each node bounds such reads, and the call would otherwise time out.
+   */
+  void hedgeOnShards(PendingCall call, long nowMs) {
+    if (call.isHedgedOnShards
+        || !call.needsResult()
+        || nowMs >= call.deadlineMs
+        || inFlightBytes.get() > maxInFlightBytes / 2) {
+      return;
+    }
+    Topology topology = tracker.getTopology();
+    int shard = ShardRouting.getShard(call.vertexHash, topology.getShardCount());
+    NodeConnection replica = router.selectReplica(call, topology, shard, call.attemptNode, nowMs);
+    if (replica != null) {
+      call.isHedgedOnShards = true;
+      sendCopy(call.createHedge(nowMs), replica, topology.getLeader(shard));
+    }
+  }
+
   boolean isBusy() {
     return inFlightBytes.get() >= MIN_BUSY_IN_FLIGHT_BYTES;
   }

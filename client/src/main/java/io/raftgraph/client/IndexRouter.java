@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Selects the index node for a read that the traversal index covers. A slow index node is still
  * preferred to the shards, which could not carry its load. They get only the excess: the reads that
- * the index nodes refuse, or that would lengthen their backlogs. Owned by the client's loop.
+ * the index nodes refuse or leave unanswered, or that would lengthen their backlogs. Owned by the client's loop.
  */
 final class IndexRouter {
   /** Other racks get reads as soon as the client's own is a tenth slower. */
@@ -57,6 +57,9 @@ final class IndexRouter {
     }
     if (call.attemptNode == 0) {
       return rotation.selectNode(nowMs);
+    }
+    if (nowMs >= call.indexDeadlineMs) {
+      return null;
     }
     NodeConnection other = selectOtherConnection(call, nowMs);
     NodeConnection node = other != null ? other : rotation.selectNode(nowMs);

@@ -363,6 +363,10 @@ final class NodeConnection implements BatchStream.Listener {
             sent
                 ? call.createUnansweredError(message)
                 : Errors.createDetail(ErrorCode.UNAVAILABLE, message));
+      } else if (call.usesIndex
+          && nowMs >= call.indexDeadlineMs
+          && readLatency.isOverdue(call.attemptTimeNs, System.nanoTime())) {
+        dispatcher.hedgeOnShards(call, nowMs);
       }
     }
     return stalled;

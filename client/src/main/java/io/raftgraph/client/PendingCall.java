@@ -29,6 +29,7 @@ final class PendingCall {
           ErrorCode.UNAVAILABLE,
           "the client's cluster time was outdated, so the write was not applied; retry");
 
+  private static final long MAX_INDEX_PERIOD_MS = 1000;
   private static final long PROBE_TIMEOUT_MS = 1000;
   private static final byte[] NO_BYTES = {};
   private static final ResponseHandler DISCARDING_HANDLER =
@@ -46,6 +47,10 @@ final class PendingCall {
   byte[] request;
   final ResponseHandler handler;
   final long deadlineMs;
+
+  /** From this time a read no longer relies on the index nodes. */
+  final long indexDeadlineMs;
+
   private final long retryDeadlineMs;
   private final int memoryBytes;
   private int rank;
@@ -74,6 +79,9 @@ final class PendingCall {
 
   /** Whether this call has a hedge, or is a copy itself. */
   boolean isHedged;
+
+  /** Whether a replica has a hedge of this read, because it has passed {@link #indexDeadlineMs}. */
+  boolean isHedgedOnShards;
 
   /** The call that this one hedges, or this one. */
   private PendingCall original = this;
@@ -117,6 +125,7 @@ final class PendingCall {
     rank =
         RequestRanks.computeRank(attemptTimeMs + System.identityHashCode(Thread.currentThread()));
     deadlineMs = attemptTimeMs + timeoutMs;
+    indexDeadlineMs = attemptTimeMs + Math.min(timeoutMs / 3, MAX_INDEX_PERIOD_MS);
     retryDeadlineMs = attemptTimeMs + Math.min(timeoutMs, MAX_RETRY_PERIOD_MS);
     overloadMarginMs = Math.min(timeoutMs / 10, MAX_BACKOFF_MS);
   }

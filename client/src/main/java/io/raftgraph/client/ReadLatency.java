@@ -28,6 +28,7 @@ final class ReadLatency {
   /** Lets new reads pass a large one, and show that the node has no lag. */
   private static final int MIN_BACKLOG_COUNT = 32;
 
+  private static final int OVERDUE_MEDIAN_COUNT = 4;
   private static final long REFUSAL_MEMORY_NS = TimeUnit.SECONDS.toNanos(1);
 
   private final HedgePolicy policy;
@@ -83,6 +84,15 @@ final class ReadLatency {
   /** Returns whether the node has answered a read that was sent after {@code attemptNs}. */
   boolean hasAnsweredLaterRead(long attemptNs) {
     return answeredAttemptNs - attemptNs > 0;
+  }
+
+  /**
+   * Returns whether a read that was sent at {@code attemptNs} waits for the node or its link, and
+   * not just for its own work.
+   */
+  boolean isOverdue(long attemptNs, long nowNs) {
+    return !hasAnsweredLaterRead(attemptNs)
+        && nowNs - attemptNs > OVERDUE_MEDIAN_COUNT * policy.getMedianNs();
   }
 
   private void addSample(long sampleNs, long attemptNs, long nowNs) {

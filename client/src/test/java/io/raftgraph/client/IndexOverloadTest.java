@@ -14,6 +14,7 @@ import io.raftgraph.protocol.v1.TraversalIndexSchema;
 import io.raftgraph.protocol.v1.TraverseRequest;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -48,6 +49,31 @@ class IndexOverloadTest {
   void readsThatEveryIndexNodeRefusesGoToTheShards() {
     nodes.setIndexNodes(DECLARATION, 2, 3);
     nodes.getNode(2).responder = call -> FakeNode.createFailure(ErrorCode.OVERLOADED);
+    nodes.getNode(3).responder = nodes.getNode(2).responder;
+
+    assertThat(nodes.connectClient(builder -> builder).multiRead(CHECK).getResultsList())
+        .hasSize(2)
+        .allMatch(ReadResult::hasTraverse);
+  }
+
+  @Test
+  void readsThatNoIndexNodeAnswersAreHedgedOnTheShards() {
+    nodes.setIndexNodes(DECLARATION, 2, 3);
+    nodes.getNode(2).responder = call -> null;
+    nodes.getNode(3).responder = call -> null;
+    RaftGraphClient client = nodes.connectClient(builder -> builder);
+
+    // More than the budget of hedges.
+    assertThat(Stream.generate(() -> client.multiReadAsync(CHECK)).limit(100).toList())
+        .flatMap(response -> response.join().getResultsList())
+        .hasSize(200)
+        .allMatch(ReadResult::hasTraverse);
+  }
+
+  @Test
+  void readsThatKeepFailingOnTheIndexNodesGoToTheShards() {
+    nodes.setIndexNodes(DECLARATION, 2, 3);
+    nodes.getNode(2).responder = call -> FakeNode.createFailure(ErrorCode.UNAVAILABLE);
     nodes.getNode(3).responder = nodes.getNode(2).responder;
 
     assertThat(nodes.connectClient(builder -> builder).multiRead(CHECK).getResultsList())
