@@ -295,3 +295,18 @@ No node died, all 196M answers were right, and no promise was violated. A paymen
 - A typical check waits 35 ms for its quorum round. A write takes 27 ms for its claim, 15 for its commit and 26 for its in half.
 - Reads that other nodes forward to an index node, and those of an index that is not ready, still go to the shards without a bound.
 - The 20-minute outage has not run on the fixed build. Neither has `relaxed`.
+
+## Fifth series: the whole outage
+
+The last run failed 1% of its requests, and its rack was down for only 10 minutes. On one machine, [a congested link of the index nodes](index-fallbacks.md) fails reads in the same way, and that is fixed.
+A check's response is also 30% smaller. One machine cannot show whether that was the only cause, because it has neither the data nor the network. The questions:
+
+1. Does any request fail with 600M edges at 50,000 `production` payments/s, while a rack is down for 20 minutes and returns, and why?
+2. How far is p99 from that of the model on the same machines?
+
+The smallest cluster that answers this is that of the fourth series. It runs once.
+
+| Other layouts within 120 cores | Why not |
+|---|---|
+| Six index nodes of 6 cores, and 21 replica nodes | A node would hold up to ten replicas: about 14 GB of snapshots in 16 GiB of memory, and with their logs all of its disk |
+| Six index nodes of 4 cores, with `--schema index` | An estimated 10.9 GB of index and the heap leave no slack in 16 GiB. Each card's payments would come from a shard, and still pass the index node's link |
