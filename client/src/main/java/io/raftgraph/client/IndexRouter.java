@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Selects the index node for a read that the traversal index covers. A slow index node is still
  * preferred to the shards, which could not carry its load. They get only the excess: the reads that
- * the index nodes refuse or leave unanswered, or that would lengthen their backlogs. Owned by the client's loop.
+ * the index nodes refuse or leave unanswered, or that would lengthen their backlogs. Owned by the
+ * client's loop.
  */
 final class IndexRouter {
   /** Other racks get reads as soon as the client's own is a tenth slower. */

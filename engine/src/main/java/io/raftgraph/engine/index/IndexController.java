@@ -43,7 +43,7 @@ final class IndexController {
   /** Between two queries of the other nodes while the declared index is known not to fit. */
   private static final long BLOCKED_QUERY_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
 
-  /** From this round trip to the voters, a leader read is rarely covered within its wait. */
+  /** From this round trip to the voters, another node's shards answer a leader read sooner. */
   private static final long SLOW_ROUND_TRIP_NS = TimeUnit.MILLISECONDS.toNanos(150);
 
   /** A shorter slow period is a pause, after which the other index nodes need this one. */

@@ -51,6 +51,11 @@ public final class IndexRead implements IndexCoverage {
     return live.getIndex();
   }
 
+  /** Returns the median over the voters of the time in which they answer a probe. */
+  public long getRoundTripNs() {
+    return live.getRoundTripNs();
+  }
+
   /** Returns whether an execution that starts now will probably find all its shards covered. */
   public boolean isRoundComplete() {
     return live.getSettledRound() >= preferredRound;

@@ -206,6 +206,14 @@ final class IndexFallbackTest {
   }
 
   @Test
+  void readWaitsForTheRoundTripOfASlowLinkThatTheShardsWouldNeedToo() {
+    cluster.setNetworkDelay(INDEX_NODE, Duration.ofMillis(120));
+    cluster.runFor(Duration.ofSeconds(3));
+    assertThat(traverse(INDEX_NODE, TWO_HOPS + ", 'timeout_ms': 1000").getAnsweredByIndex())
+        .isTrue();
+  }
+
+  @Test
   void readsWithoutAReadyIndexRunOnTheShardsInAWindow() {
     cluster.crashNode(INDEX_NODE, Duration.ofMinutes(1));
     cluster.runFor(Duration.ofSeconds(2));

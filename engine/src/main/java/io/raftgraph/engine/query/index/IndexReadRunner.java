@@ -279,9 +279,13 @@ final class IndexReadRunner {
       case LaggingShardException lagging -> {
         counters.countRetry();
         read.context().beginStage(RequestStage.LAGGING_SHARD);
-        // As for a replica's barrier, most of the timeout remains for another attempt.
+        // As for a replica's barrier, half of the timeout remains for another attempt. A long round
+        // trip is no reason to leave, because each hop on the shards would need one.
+        long timeoutNs = resources.getTimeoutNs(read.options());
         long waitEndNs =
-            read.arrivalNs() + ReadBarrier.getTimeoutNs(resources.getTimeoutNs(read.options()));
+            read.arrivalNs()
+                + Math.min(
+                    timeoutNs / 2, ReadBarrier.getTimeoutNs(timeoutNs) + coverage.getRoundTripNs());
         coverage.awaitCoverage(
             lagging.getShard(),
             lagging.getVertexHash(),
