@@ -78,7 +78,8 @@ public final class ImportAnalysis implements Closeable {
               tables.stream().filter(TableSource::hasDerivedKeys).toList(),
               indexes.keys(),
               graph,
-              options.batch())
+              options.batch(),
+              options.matchesCopiedRows())
           .resolveKeys(getFingerprintsByLabel().keySet());
       for (TableSource table : tables) {
         policies.createExpiryCheck(table).checkMissingTimestamps(table, graph);

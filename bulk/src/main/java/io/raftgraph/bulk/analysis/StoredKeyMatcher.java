@@ -21,9 +21,11 @@ import org.jspecify.annotations.Nullable;
  * another cluster has stored under other keys. Those rows keep them.
  *
  * @param tables the tables whose keys are derived
+ * @param matchesCopiedRows whether the user has confirmed that equal values mean the same row. The
+ *     key that another cluster has derived cannot tell
  */
 record StoredKeyMatcher(
-    List<TableSource> tables, DerivedKeys keys, StoredGraph graph, @Nullable String batch) {
+    List<TableSource> tables, DerivedKeys keys, StoredGraph graph, @Nullable String batch, boolean matchesCopiedRows) {
   private record EdgeRow(TableSource table, ConvertedRow.Accepted row, PutEdge edge) {}
 
   void resolveKeys(Set<String> labels) throws IOException {
@@ -87,16 +89,30 @@ record StoredKeyMatcher(
                   row -> {
                     String storedKey = index.assignKey(row.edge);
                     if (storedKey != null) {
-                      if (format.isForeign(storedKey) && row.table.hasIgnoredColumns()) {
-                        throw createRefusal(
-                            row,
-                            "another cluster imported an edge of this batch with the same values, which may be this row or one that differs in an ignored column");
+                      if (format.isForeign(storedKey)) {
+                        checkMatchByValues(row);
                       }
                       keys.addStoredKey(row.edge.getKey(), storedKey);
                     }
                   }));
       keys.applyFormat(format);
       forEachChunk(rows -> rows.forEach(row -> requireUnambiguousRow(row, index)));
+    }
+  }
+
+  private void checkMatchByValues(EdgeRow row) {
+    String problem =
+        "another cluster imported an edge of this batch with the same values, which may be this row or one that differs in ";
+    if (row.table.hasIgnoredColumns()) {
+      throw createRefusal(row, problem + "an ignored column");
+    }
+    if (!matchesCopiedRows) {
+      throw row.row
+          .file()
+          .createError(
+              row.row.line(),
+              problem
+                  + "its text, as 12.50 does from 12.5. Nothing was written. Add --match-copied-rows if such rows are the stored ones, or use a new --batch if they are new");
     }
   }
 

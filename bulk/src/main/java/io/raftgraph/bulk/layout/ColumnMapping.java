@@ -42,6 +42,7 @@ public record ColumnMapping(
     List<String> nullMarkers,
     DateParser.@Nullable DateOrder dateOrder,
     @Nullable String batch,
+    boolean matchesCopiedRows,
     List<String> verbatimColumns,
     List<String> primaryLabels,
     boolean usesEmptyKey) {

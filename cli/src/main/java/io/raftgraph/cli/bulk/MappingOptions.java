@@ -147,6 +147,12 @@ final class MappingOptions {
   @Nullable String batch;
 
   @Option(
+      names = "--match-copied-rows",
+      description =
+          "In a cluster that an export or a full backup has filled: a row with the values of a copied edge of its batch is that edge.")
+  boolean matchesCopiedRows;
+
+  @Option(
       names = "--verbatim",
       paramLabel = "COLUMN",
       description =
@@ -223,6 +229,7 @@ final class MappingOptions {
         nullMarkers,
         dateOrder,
         batch,
+        matchesCopiedRows,
         verbatimColumns,
         primaryLabels,
         usesEmptyKey);

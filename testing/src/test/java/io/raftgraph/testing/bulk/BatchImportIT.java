@@ -288,14 +288,19 @@ class BatchImportIT {
         copy.runCommand(command).requireSuccess();
 
         assertRefused(runImport(copy, "copied", file), "already has edges");
-        assertThat(runImport(copy, "copied", file, "--batch=default").requireSuccess().output())
+        Path respelled =
+            Files.writeString(directory.resolve("respelled.csv"), MORNING.replace("2.80", "2.8"));
+        assertThat(runImport(copy, "copied", respelled, "--batch=default").errorOutput())
+            .contains("respelled.csv:2: ", "--match-copied-rows", "Nothing was written");
+        String[] repeatOptions = {"--batch=default", "--match-copied-rows"};
+        assertThat(runImport(copy, "copied", file, repeatOptions).requireSuccess().output())
             .contains("0 created, 0 updated, 1 unchanged");
         Path longer =
             Files.writeString(
                 directory.resolve("longer.csv"), MORNING + "ann,bob,2.80\nann,bob,5.10\n");
-        assertThat(runImport(copy, "copied", longer, "--batch=default").requireSuccess().output())
+        assertThat(runImport(copy, "copied", longer, repeatOptions).requireSuccess().output())
             .contains("2 created, 0 updated, 1 unchanged");
-        assertThat(runImport(copy, "copied", longer, "--batch=default").requireSuccess().output())
+        assertThat(runImport(copy, "copied", longer, repeatOptions).requireSuccess().output())
             .contains("0 created, 0 updated, 3 unchanged");
         Path edited =
             Files.writeString(directory.resolve("edited.csv"), "from,to,fare\nann,bob,7.70\n");

@@ -365,6 +365,7 @@ class ReleasedDataIT {
             "--source=payer:from",
             "--target=payer:to",
             "--batch=default",
+            "--match-copied-rows",
             "--progress-file=" + file + ".progress");
 
     assertThat(result.output()).contains("1 created, 0 updated, 1 unchanged");
