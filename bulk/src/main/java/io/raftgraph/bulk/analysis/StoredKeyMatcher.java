@@ -25,7 +25,11 @@ import org.jspecify.annotations.Nullable;
  *     key that another cluster has derived cannot tell
  */
 record StoredKeyMatcher(
-    List<TableSource> tables, DerivedKeys keys, StoredGraph graph, @Nullable String batch, boolean matchesCopiedRows) {
+    List<TableSource> tables,
+    DerivedKeys keys,
+    StoredGraph graph,
+    @Nullable String batch,
+    boolean matchesCopiedRows) {
   private record EdgeRow(TableSource table, ConvertedRow.Accepted row, PutEdge edge) {}
 
   void resolveKeys(Set<String> labels) throws IOException {

@@ -1,6 +1,7 @@
 package io.raftgraph.cypher.execution;
 
 import com.dynatrace.hash4j.hashing.HashValue128;
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.raftgraph.cypher.graph.DataMapping;
 import io.raftgraph.cypher.transaction.GraphReader;
 import io.raftgraph.cypher.value.VertexId;
@@ -29,6 +30,11 @@ final class DerivedKeys {
         DataMapping.GENERATED_KEY_PREFIX
             + HexFormat.of().formatHex(hasSecret ? computeMac(secret, hash) : hash)
             + "-";
+  }
+
+  /** Returns a hash of the sequence that confirms as little as its keys. */
+  long hashSequence() {
+    return Hashing.xxh3_64().hashCharsToLong(prefix);
   }
 
   String getKey(long index) {

@@ -24,6 +24,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
@@ -57,6 +58,14 @@ final class MergeKeys {
   private final Set<Object> chosenIds = new HashSet<>();
   private final Set<EdgeId> matchingEdges = new HashSet<>();
   private final MergeGuard guard = new MergeGuard();
+  private final List<EdgeId> patternEdges = new ArrayList<>();
+  private final long lockName;
+
+  /** The sum of the hashes of the key sequences that were searched, or 0. */
+  private long sequenceHash;
+
+  private boolean isLate;
+  private boolean hasTakenKey;
   private boolean needsSecondMatch;
   private boolean needsLock;
   private boolean hasNewEdge;
@@ -79,8 +88,11 @@ final class MergeKeys {
         addEdge(create, elements.get(index).isUndirected(), properties.get(index));
       }
     }
+    lockName = hashPattern(elements, slots, properties, false);
     if (needsLock) {
-      guard.requireLock(hashPattern(elements, slots, properties, false));
+      guard.requireLock(lockName);
+    } else if (hasNewEdge && !newVerticesBySlot.isEmpty()) {
+      guard.suggestLock(lockName);
     }
   }
 
@@ -128,7 +140,24 @@ final class MergeKeys {
     return needsSecondMatch;
   }
 
-  MergeGuard getGuard() {
+  /**
+   * Returns whether the creation would fail, because a vertex of a path has its given key. The
+   * edges may only have been late, so this waits for them, and throws if a commit is still writing
+   * them.
+   */
+  boolean awaitsEdgesOfTakenKey() {
+    if (!hasTakenKey || patternEdges.isEmpty()) {
+      return false;
+    }
+    reader.checkNotLocked(lockName, patternEdges);
+    return true;
+  }
+
+  /** Follows the last read of the merge. */
+  MergeGuard finishGuard() {
+    if (sequenceHash != 0 && reader.checksSearches()) {
+      guard.setSearch(sequenceHash + lockName, isLate, reader);
+    }
     return guard;
   }
 
@@ -162,6 +191,7 @@ final class MergeKeys {
     if (expected.get(DataMapping.KEY) instanceof String givenKey) {
       key = givenKey;
       isFree = !isTaken.test(key);
+      hasTakenKey |= !isFree;
     } else {
       // An edge creates a vertex without properties unconditionally, so two different paths with
       // the same key would share that vertex instead of conflicting.
@@ -172,10 +202,12 @@ final class MergeKeys {
       Set<String> takenKeys = new HashSet<>();
       key = searchFreeKey(getKey, candidate -> recordIfTaken(candidate, isTaken, takenKeys));
       needsSecondMatch = true;
+      sequenceHash += keys.hashSequence();
+      isLate |= !takenKeys.isEmpty();
       if (elements.size() > 1) {
         needsLock = true;
         takenKeys.add(key);
-        addNextVertices(create.label(), getKey, takenKeys);
+        addNextVertices(reader.toCurrent(new VertexId(create.label(), key)), getKey, takenKeys);
       }
       freeKeysBySlot.put(create.slot(), key);
     }
@@ -196,13 +228,14 @@ final class MergeKeys {
   }
 
   /** Repeats the search without reads, as a merge would run it that finds {@code takenKeys}. */
-  private void addNextVertices(String label, LongFunction<String> getKey, Set<String> takenKeys) {
+  private void addNextVertices(
+      VertexId created, LongFunction<String> getKey, Set<String> takenKeys) {
     var _ =
         searchFreeKey(
             getKey,
             key -> {
               if (!takenKeys.contains(key)) {
-                guard.addNext(reader.toCurrent(new VertexId(label, key)));
+                guard.addNext(created, reader.toCurrent(new VertexId(created.label(), key)));
               }
               return takenKeys.contains(key);
             });
@@ -212,9 +245,18 @@ final class MergeKeys {
       Update.CreateEdge create, boolean isUndirected, Map<String, Object> expected) {
     List<EdgeId> matches = new ArrayList<>();
     String key = searchEdgeKey(create, expected, newVerticesBySlot, matches);
+    Optional.ofNullable(findEdgeId(create, newVerticesBySlot, "")).ifPresent(patternEdges::add);
     if (key != null) {
       freeKeysBySlot.put(create.slot(), key);
       EdgeId id = requireNonNull(findEdgeId(create, newVerticesBySlot, key));
+      if (hasKeySequence(id, expected)) {
+        DerivedKeys keys = deriveEdgeKeys(create, expected);
+        sequenceHash += keys.hashSequence();
+        isLate |= !key.isEmpty() && !key.equals(keys.getKey(1));
+        if (key.isEmpty()) {
+          guard.addNextKey(id, withKey(id, keys.getKey(1)));
+        }
+      }
       needsLock |= hasNewEdge || (isUndirected && !id.source().equals(id.target()));
       hasNewEdge = true;
       chosenIds.add(id);
@@ -229,6 +271,7 @@ final class MergeKeys {
             create.properties());
     if (isUndirected) {
       var _ = searchEdgeKey(reverse, expected, newVerticesBySlot, matches);
+      Optional.ofNullable(findEdgeId(reverse, newVerticesBySlot, "")).ifPresent(patternEdges::add);
     }
     if (!matchingVerticesBySlot.isEmpty()) {
       var _ = searchEdgeKey(create, expected, matchingVerticesBySlot, matches);
@@ -253,11 +296,10 @@ final class MergeKeys {
     if (first == null) {
       return null;
     }
-    boolean hasNewEndpoint =
-        chosenIds.contains(first.source()) || chosenIds.contains(first.target());
+    boolean hasNewEndpoint = hasNewEndpoint(first);
     Predicate<String> isTaken =
         key -> {
-          EdgeId id = new EdgeId(first.source(), first.label(), first.target(), key);
+          EdgeId id = withKey(first, key);
           Edge edge = hasNewEndpoint ? null : reader.findEdges(List.of(id)).get(id);
           guard.addRead(id, edge, expected);
           if (edge != null && hasProperties(edge, expected)) {
@@ -272,13 +314,39 @@ final class MergeKeys {
     // Without properties every parallel edge matches, so no match can have a later key.
     needsSecondMatch |= !hasNewEndpoint && !expected.isEmpty();
     // All patterns start with the empty key, as a native put without a key does.
+    LongFunction<String> getKey =
+        index -> index == 0 ? "" : deriveEdgeKeys(create, expected).getKey(index);
+    if (!hasKeySequence(first, expected)) {
+      return searchFreeKey(getKey, isTaken);
+    }
+    // Any parallel edge takes the empty key, so passing over it is too common to count as late.
+    // It is therefore chosen only while the next key is free too.
+    String nextKey = getKey.apply(1);
+    var _ = reader.findEdges(List.of(first, withKey(first, nextKey)));
     return searchFreeKey(
-        index ->
-            index == 0
-                ? ""
-                : new DerivedKeys(hashElement(create.label(), expected).get(), reader)
-                    .getKey(index),
-        isTaken);
+        getKey, key -> isTaken.test(key) || (key.isEmpty() && isTaken.test(nextKey)));
+  }
+
+  /**
+   * Returns whether a match of {@code edge} could hide under a later key, and commits check that.
+   */
+  private boolean hasKeySequence(EdgeId edge, Map<String, Object> expected) {
+    return !expected.isEmpty()
+        && !expected.containsKey(DataMapping.KEY)
+        && !hasNewEndpoint(edge)
+        && reader.checksSearches();
+  }
+
+  private boolean hasNewEndpoint(EdgeId edge) {
+    return chosenIds.contains(edge.source()) || chosenIds.contains(edge.target());
+  }
+
+  private DerivedKeys deriveEdgeKeys(Update.CreateEdge create, Map<String, Object> expected) {
+    return new DerivedKeys(hashElement(create.label(), expected).get(), reader);
+  }
+
+  private static EdgeId withKey(EdgeId edge, String key) {
+    return new EdgeId(edge.source(), edge.label(), edge.target(), key);
   }
 
   private @Nullable EdgeId findEdgeId(

@@ -9,6 +9,7 @@ import io.raftgraph.cypher.plan.Step;
 import io.raftgraph.cypher.semantic.BoundClause;
 import io.raftgraph.cypher.semantic.Update;
 import io.raftgraph.cypher.transaction.GraphWriter;
+import io.raftgraph.cypher.transaction.MergeGuard;
 import io.raftgraph.cypher.value.Edge;
 import io.raftgraph.cypher.value.GraphPath;
 import io.raftgraph.cypher.value.Null;
@@ -81,6 +82,7 @@ final class WriteOperators {
           for (Row row : input) {
             int firstIndex = output.getRows().size();
             Sink collector = found -> output.add(new Row(found.slots(), row.group()));
+            var _ = execution.getReader().takeReadIndexes();
             if (!isScanning) {
               match.run(execution, List.of(row), collector);
             }
@@ -89,6 +91,11 @@ final class WriteOperators {
                     ? new MergeKeys(elements, row.slots(), execution)
                     : null;
             if (keys != null && (isScanning || keys.needsSecondMatch())) {
+              match.run(execution, List.of(row), collector);
+            }
+            if (keys != null
+                && output.getRows().size() == firstIndex
+                && keys.awaitsEdgesOfTakenKey()) {
               match.run(execution, List.of(row), collector);
             }
             List<Row> matches = output.getRows().subList(firstIndex, output.getRows().size());
@@ -103,9 +110,10 @@ final class WriteOperators {
                     ErrorKind.WRITE_CONFLICT,
                     "Another transaction has just created the pattern that this one merges");
               }
+              MergeGuard guard = keys.finishGuard();
               execution.getBudget().countSteps(creations.size());
               creations.forEach(creation -> creation.apply(row.slots(), execution, keys));
-              execution.getWriter().addGuard(keys.getGuard());
+              execution.getWriter().addGuard(guard);
               onCreate.apply(row.slots(), execution);
               output.add(row);
             }

@@ -92,6 +92,24 @@ public interface Graph {
   /** Returns the secret for deriving keys, which is empty until an upgrade is finalized. */
   byte[] getSecret(Budget budget);
 
+  /** Returns whether {@link #write} takes {@link Mutation.CheckSearch}. */
+  default boolean checksSearches() {
+    return true;
+  }
+
+  /** Returns by shard the lowest log index of a writing statement's reads since the last call. */
+  default Map<Integer, Long> takeReadIndexes() {
+    return Map.of();
+  }
+
+  /**
+   * Returns whether a commit holds the {@link Mutation.LockPattern} with {@code name} in the shard
+   * of the source of one of {@code edges}.
+   */
+  default boolean isLocked(long name, Collection<EdgeId> edges, Budget budget) {
+    return false;
+  }
+
   /** Returns the shard of {@code id}, in which the versions of all changes rise. */
   int getShard(VertexId id);
 

@@ -18,6 +18,10 @@ public sealed interface Mutation {
       case CheckVertex check -> check.id();
       case CheckEdge check -> check.id().source();
       case LockPattern lock -> lock.newEdges().getFirst().getDecidingVertex();
+      case CheckSearch search ->
+          search.elements().getFirst() instanceof EdgeId edge
+              ? edge.source()
+              : (VertexId) search.elements().getFirst();
     };
   }
 
@@ -25,6 +29,7 @@ public sealed interface Mutation {
   default boolean isChange() {
     return !(this instanceof CheckVertex
         || this instanceof CheckEdge
+        || this instanceof CheckSearch
         || this instanceof LockPattern);
   }
 
@@ -43,12 +48,31 @@ public sealed interface Mutation {
    *
    * @param vertexChecks what else must hold if the lock is lost and acquired again, or null if no
    *     check can tell whether another commit has created the pattern in between
+   * @param successors for each new vertex without a given key, those that a merge may create which
+   *     finds that key taken
    */
   record LockPattern(
       long name,
       List<CheckEdge> newEdges,
       List<CheckEdge> checks,
-      @Nullable List<CheckVertex> vertexChecks)
+      @Nullable List<CheckVertex> vertexChecks,
+      Map<VertexId, List<VertexId>> successors)
+      implements Mutation {}
+
+  /**
+   * A condition of the puts and locks of {@code elements}: no other commit has created {@code
+   * pattern} under a later key since the reads that have chosen their keys.
+   *
+   * @param elements identities of vertices and edges
+   * @param isLate whether this commit creates the pattern under a later key
+   * @param nextKeys for some of the edges, a key under which they must not exist either
+   */
+  record CheckSearch(
+      long pattern,
+      List<Object> elements,
+      boolean isLate,
+      Map<EdgeId, String> nextKeys,
+      Map<Integer, Long> readIndexesByShard)
       implements Mutation {}
 
   /** Replaces all properties. */
@@ -68,9 +92,5 @@ public sealed interface Mutation {
   /** Deletes the vertex's edges too if {@code detach}, and otherwise requires that it has none. */
   record DeleteVertex(
       VertexId id, boolean detach, long expectedVersion, @Nullable UnchangedEdges unchangedEdges)
-      implements Mutation {
-    public DeleteVertex withoutUnchangedEdges() {
-      return new DeleteVertex(id, detach, expectedVersion, null);
-    }
-  }
+      implements Mutation {}
 }

@@ -151,6 +151,31 @@ public final class GraphReader {
     return graph.getSecret(budget);
   }
 
+  /** See {@link Graph#checksSearches}. */
+  public boolean checksSearches() {
+    return graph.checksSearches();
+  }
+
+  /** See {@link Graph#takeReadIndexes}. */
+  public Map<Integer, Long> takeReadIndexes() {
+    return graph.takeReadIndexes();
+  }
+
+  /**
+   * Throws a conflict if a commit is writing the pattern with the lock {@code name} and {@code
+   * edges}. Otherwise later reads see what the earlier holders of that lock have written.
+   */
+  public void checkNotLocked(long name, List<EdgeId> edges) {
+    List<EdgeId> storedEdges = edges.stream().map(StoredGraph::toStored).toList();
+    if (graph.isLocked(name, storedEdges, budget)) {
+      throw new CypherException(
+          ErrorKind.WRITE_CONFLICT,
+          "Another transaction is creating the pattern that this one merges");
+    }
+    graph.awaitInHalves(storedEdges, budget);
+    lastMissingEdges = Set.of();
+  }
+
   public int getShard(VertexId id) {
     return graph.getShard(id);
   }

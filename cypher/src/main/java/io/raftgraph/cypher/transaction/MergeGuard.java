@@ -13,12 +13,15 @@ import io.raftgraph.cypher.value.Edge;
 import io.raftgraph.cypher.value.EdgeId;
 import io.raftgraph.cypher.value.VertexId;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,8 +37,13 @@ public final class MergeGuard {
   private final Map<EdgeId, Mutation.ExpectedState> readEdges = new LinkedHashMap<>();
   private final Set<VertexId> newVertices = new LinkedHashSet<>();
   private final Set<EdgeId> newEdges = new LinkedHashSet<>();
-  private final Set<VertexId> nextVertices = new LinkedHashSet<>();
+  private final Map<VertexId, List<VertexId>> successors = new LinkedHashMap<>();
+  private final Map<EdgeId, String> nextKeys = new HashMap<>();
   private @Nullable Long lockName;
+  private boolean isLockOptional;
+  private @Nullable Search search;
+
+  private record Search(long pattern, boolean isLate, Map<Integer, Long> readIndexesByShard) {}
 
   /** {@code stored} is null if it was absent, and {@code pattern} has the merged properties. */
   public void addRead(VertexId id, @Nullable Vertex stored, Map<String, Object> pattern) {
@@ -80,9 +88,43 @@ public final class MergeGuard {
     newEdges.add(id);
   }
 
-  /** Adds a vertex that a concurrent merge may create once it finds the new vertices taken. */
-  public void addNext(VertexId id) {
-    nextVertices.add(id);
+  /** Adds a vertex that a concurrent merge may create once it finds {@code created} taken. */
+  public void addNext(VertexId created, VertexId id) {
+    successors.computeIfAbsent(created, _ -> new ArrayList<>()).add(id);
+  }
+
+  /**
+   * Makes the put of {@code created} check {@code next}, which then needs no mutation of its own.
+   */
+  public void addNextKey(EdgeId created, EdgeId next) {
+    nextKeys.put(created, next.key());
+    readEdges.remove(next);
+  }
+
+  /**
+   * See {@link Mutation.CheckSearch}. It follows all reads of the merge, which {@code reader} made.
+   */
+  public void setSearch(long pattern, boolean isLate, GraphReader reader) {
+    Map<Integer, Long> indexes = new HashMap<>(reader.takeReadIndexes());
+    indexes
+        .keySet()
+        .retainAll(
+            Stream.concat(
+                    newVertices.stream(),
+                    Stream.concat(newEdges.stream(), readEdges.keySet().stream())
+                        .map(EdgeId::source))
+                .map(reader::getShard)
+                .collect(Collectors.toSet()));
+    search = new Search(pattern, isLate, Map.copyOf(indexes));
+  }
+
+  /**
+   * For a path with a new vertex that has a given key. If the commit writes that vertex first, the
+   * lock tells a concurrent merge that the edge will follow.
+   */
+  public void suggestLock(long name) {
+    lockName = name;
+    isLockOptional = true;
   }
 
   /** For a pattern whose elements may be decided in several shards. */
@@ -94,11 +136,14 @@ public final class MergeGuard {
   int countConditions() {
     readVertices.keySet().removeAll(newVertices);
     readEdges.keySet().removeAll(newEdges);
-    return readVertices.size() + readEdges.size() + (lockName == null ? 0 : 1);
+    return readVertices.size() + readEdges.size() + (lockName == null && search == null ? 0 : 1);
   }
 
-  /** An element in {@code buffer} has a condition of its own. */
-  void addConditions(WriteBuffer buffer, Graph graph, Set<Mutation> conditions) {
+  /**
+   * An element in {@code buffer} has a condition of its own. {@code hasPhases} is whether several
+   * shards decide the commit.
+   */
+  void addConditions(WriteBuffer buffer, Graph graph, boolean hasPhases, Set<Mutation> conditions) {
     for (VertexId created : newVertices) {
       WriteBuffer.VertexChange change = buffer.vertices.get(created);
       if (change == null || change.properties == null || change.merged) {
@@ -121,12 +166,44 @@ public final class MergeGuard {
       }
     }
     if (!created.isEmpty()) {
-      addEdgeConditions(created, buffer, graph, conditions);
+      addEdgeConditions(created, buffer, graph, hasPhases, conditions);
+    }
+    if (search != null) {
+      addSearch(search, buffer, conditions);
     }
   }
 
+  private void addSearch(Search fields, WriteBuffer buffer, Set<Mutation> conditions) {
+    List<Object> elements = new ArrayList<>();
+    newVertices.forEach(id -> elements.add(toStored(id)));
+    newEdges.forEach(id -> elements.add(toStored(id)));
+    readEdges.keySet().stream()
+        .filter(id -> lockName != null && !buffer.edges.containsKey(id))
+        .forEach(id -> elements.add(toStored(id)));
+    Map<EdgeId, String> keys = new HashMap<>();
+    nextKeys.forEach(
+        (id, key) -> {
+          if (!buffer.edges.containsKey(new EdgeId(id.source(), id.label(), id.target(), key))) {
+            keys.put(toStored(id), key);
+          }
+        });
+    conditions.add(
+        new Mutation.CheckSearch(
+            fields.pattern(), elements, fields.isLate(), keys, fields.readIndexesByShard()));
+  }
+
+  private boolean hasVertexPut(WriteBuffer buffer) {
+    return newVertices.stream()
+        .map(buffer.vertices::get)
+        .anyMatch(change -> change != null && !change.merged);
+  }
+
   private void addEdgeConditions(
-      List<Mutation.CheckEdge> created, WriteBuffer buffer, Graph graph, Set<Mutation> conditions) {
+      List<Mutation.CheckEdge> created,
+      WriteBuffer buffer,
+      Graph graph,
+      boolean hasPhases,
+      Set<Mutation> conditions) {
     List<Mutation.CheckEdge> checks = new ArrayList<>();
     readEdges.forEach(
         (id, state) -> {
@@ -134,9 +211,10 @@ public final class MergeGuard {
             checks.add(new Mutation.CheckEdge(toStored(id), state));
           }
         });
-    Long name = graph.hasOneShard() ? null : lockName;
+    boolean skipsLock = isLockOptional && !(hasPhases && hasVertexPut(buffer));
+    Long name = graph.hasOneShard() || skipsLock ? null : lockName;
     for (Mutation.CheckEdge check : checks) {
-      if (name != null && check.expected().equals(ABSENT)) {
+      if (name != null && !isLockOptional && check.expected().equals(ABSENT)) {
         // A merge that takes this key needs the lock.
         continue;
       }
@@ -146,15 +224,24 @@ public final class MergeGuard {
       }
     }
     if (name != null) {
+      Map<VertexId, List<VertexId>> storedSuccessors = new LinkedHashMap<>();
+      successors.forEach(
+          (id, next) ->
+              storedSuccessors.put(
+                  toStored(id),
+                  next.stream()
+                      .filter(successor -> !buffer.vertices.containsKey(successor))
+                      .map(StoredGraph::toStored)
+                      .toList()));
       conditions.add(
           new Mutation.LockPattern(
-              name, created, checks, listVertexChecks(buffer, created.size())));
+              name, created, checks, listVertexChecks(buffer, created.size()), storedSuccessors));
     }
   }
 
   /** See {@link Mutation.LockPattern#vertexChecks}. */
   private @Nullable List<Mutation.CheckVertex> listVertexChecks(WriteBuffer buffer, int edgeCount) {
-    if (nextVertices.isEmpty()) {
+    if (successors.isEmpty()) {
       return List.of();
     }
     // A vertex without a put appears only with an in half, which can arrive after the check.
@@ -165,7 +252,7 @@ public final class MergeGuard {
       return null;
     }
     Map<VertexId, Mutation.ExpectedState> states = new LinkedHashMap<>(readVertices);
-    nextVertices.forEach(id -> states.putIfAbsent(id, ABSENT));
+    successors.values().forEach(next -> next.forEach(id -> states.putIfAbsent(id, ABSENT)));
     return states.entrySet().stream()
         .filter(entry -> !buffer.vertices.containsKey(entry.getKey()))
         .map(entry -> new Mutation.CheckVertex(toStored(entry.getKey()), entry.getValue()))

@@ -18,6 +18,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The newest state of each element that a transaction has written. */
@@ -201,7 +202,8 @@ final class WriteBuffer {
   /** Deletes edges before vertices, and puts vertices before edges, as the conditions need. */
   List<Mutation> toMutations(Graph graph) {
     Set<Mutation> conditions = new LinkedHashSet<>();
-    guards.forEach(guard -> guard.addConditions(this, graph, conditions));
+    boolean hasPhases = !guards.isEmpty() && spansShards(graph);
+    guards.forEach(guard -> guard.addConditions(this, graph, hasPhases, conditions));
     List<Mutation> mutations = new ArrayList<>(conditions);
     edges.forEach(
         (id, change) -> {
@@ -239,6 +241,18 @@ final class WriteBuffer {
           }
         });
     return mutations;
+  }
+
+  private boolean spansShards(Graph graph) {
+    return Stream.concat(
+                vertices.entrySet().stream()
+                    .filter(entry -> !entry.getValue().merged)
+                    .map(Map.Entry::getKey),
+                edges.keySet().stream().map(EdgeId::source))
+            .map(graph::getShard)
+            .distinct()
+            .count()
+        > 1;
   }
 
   static CypherException createRemainingEdgeError() {

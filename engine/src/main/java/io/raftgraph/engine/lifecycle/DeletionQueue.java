@@ -12,6 +12,7 @@ import io.raftgraph.graph.state.Deletion;
 import io.raftgraph.graph.state.ShardState;
 import io.raftgraph.graph.state.SystemValue;
 import io.raftgraph.graph.state.SystemValueListener;
+import io.raftgraph.graph.state.UpdatedEdges;
 import io.raftgraph.graph.store.Slice;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -176,8 +177,10 @@ final class DeletionQueue implements SystemValueListener {
   }
 
   private void enqueueKey(String key) {
-    queuedKeys.add(key);
-    startTasks();
+    if (!UpdatedEdges.isEdgeKey(state, key)) {
+      queuedKeys.add(key);
+      startTasks();
+    }
   }
 
   private void startTasks() {

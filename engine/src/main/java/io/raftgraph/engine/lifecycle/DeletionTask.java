@@ -28,8 +28,8 @@ import java.util.TreeMap;
 
 /**
  * One attempt to run a {@link Deletion}. Each step asks the source shards of a few edges to delete
- * them, and waits for both halves. Progress is not logged: a later attempt scans what is left. An
- * erasure also deletes its {@link UpdatedEdges}, and ends when a step finds none.
+ * them, and waits for both halves. Progress is not logged: a later attempt scans what is left. One
+ * that covers updates also deletes its {@link UpdatedEdges}, and ends when a step finds none.
  */
 final class DeletionTask {
   private static final int MAX_STEP_EDGES = 512;
@@ -88,14 +88,14 @@ final class DeletionTask {
   private void deleteNextEdges() {
     SortedMap<Integer, EdgeDeleteBatch> batches = new TreeMap<>();
     stepShards.clear();
-    if (deletion.isErasure()) {
+    if (deletion.coversUpdates()) {
       addUpdatedEdges(batches);
     }
     if (!isScanComplete) {
       scanEdges(batches);
     }
     // A source replies after the mirrors of its updates, which the next step therefore sees.
-    isComplete = isScanComplete && (batches.isEmpty() || !deletion.isErasure());
+    isComplete = isScanComplete && (batches.isEmpty() || !deletion.coversUpdates());
     pendingCallCount = batches.size();
     batches.forEach(this::sendBatch);
     if (batches.isEmpty()) {
@@ -119,7 +119,8 @@ final class DeletionTask {
         stepShards.set(sourceShard);
         byteCount +=
             batchesBySourceShard
-                    .computeIfAbsent(sourceShard, _ -> new EdgeDeleteBatch(Cause.ERASURE))
+                    .computeIfAbsent(sourceShard, _ -> createBatch())
+                    .setCause(getInEdgeCause(edge))
                     .addEdge(edge.source(), edge.label(), cursor.vertex(), edge.key(), version)
                 + deletion.getOrigin().length();
       }
@@ -151,19 +152,30 @@ final class DeletionTask {
         skippedShards.set(neighborShard);
       } else {
         stepShards.set(neighborShard);
-        // The source's shard knows only its own erasures.
         Cause cause =
-            !isOut && leader.getEvaluator().isInHalfBeingErased(target, cursor.label(), edge)
-                ? Cause.ERASURE
-                : deletion.getEdgeCause();
+            isOut
+                ? deletion.getEdgeCause()
+                : getInEdgeCause(new UpdatedEdges.Edge(source, cursor.label(), edge.key()));
         byteCount +=
             batchesBySourceShard
-                    .computeIfAbsent(sourceShard, _ -> new EdgeDeleteBatch(cause))
+                    .computeIfAbsent(sourceShard, _ -> createBatch())
                     .setCause(cause)
                     .addEdge(source, cursor.label(), target, edge)
                 + deletion.getOrigin().length();
       }
     }
+  }
+
+  private EdgeDeleteBatch createBatch() {
+    return new EdgeDeleteBatch(deletion.getEdgeCause())
+        .setLocksOnMismatch(deletion.coversUpdates() && !deletion.isErasure());
+  }
+
+  /** The source's shard knows only its own erasures. */
+  private Cause getInEdgeCause(UpdatedEdges.Edge edge) {
+    return deletion.isErasure() || leader.getEvaluator().isInHalfBeingErased(cursor.vertex(), edge)
+        ? Cause.ERASURE
+        : deletion.getEdgeCause();
   }
 
   private void sendBatch(int sourceShard, EdgeDeleteBatch batch) {

@@ -27,6 +27,15 @@ final class EdgeDeleteBatch {
     return this;
   }
 
+  /**
+   * Sets whether the source holds back the puts of the edges that are added next, if they have
+   * another version. It does so for an erasure in any case.
+   */
+  EdgeDeleteBatch setLocksOnMismatch(boolean locksOnMismatch) {
+    delete.mustExist = locksOnMismatch;
+    return this;
+  }
+
   /** Adds the edge at {@code edge}, and returns the approximate length of its change. */
   int addEdge(Slice source, Slice label, Slice target, EdgeCursor edge) {
     return addEdge(source, label, target, edge.key(), edge.version()) + edge.properties().length();

@@ -4,8 +4,11 @@ import io.raftgraph.engine.runtime.RequestContext;
 import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.runtime.ShardCalls;
 import io.raftgraph.engine.wire.MessageType;
+import io.raftgraph.engine.wire.proto.CompareAndSetRequest;
 import io.raftgraph.engine.wire.proto.LevelPromise;
 import io.raftgraph.engine.wire.proto.RaiseLevelRequest;
+import io.raftgraph.engine.write.WriterFences;
+import io.raftgraph.graph.mutation.CypherConditions;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.FinalizeUpgradeResponse;
@@ -15,6 +18,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,6 +29,7 @@ import org.slf4j.LoggerFactory;
  * <ol>
  *   <li>Every node reports its highest level. A refusal at this step changes nothing.
  *   <li>Every node stores a promise, after which it cannot be rolled back.
+ *   <li>From level 1, every shard fences the {@link UnsaltedMerges}.
  *   <li>The metadata group raises the level in the cluster map, unless the map has another node.
  * </ol>
  */
@@ -37,6 +42,7 @@ final class Finalization {
   private final LongSupplier nowNs;
   private final RequestContext context;
   private final RaiseLevelRequest.Builder raise = RaiseLevelRequest.newBuilder();
+  private int unfencedShardCount;
   private boolean hasFailed;
 
   Finalization(ShardCalls calls, int metadataShard, LongSupplier nowNs, RequestContext context) {
@@ -68,6 +74,8 @@ final class Finalization {
       context.fail(ErrorCode.UNAVAILABLE, "the request was abandoned; repeat it");
     } else {
       raise.setLevel(level);
+      unfencedShardCount =
+          status.getFeatureLevel() < CypherConditions.FEATURE_LEVEL ? metadataShard : 0;
       status.getNodesList().forEach(node -> requestPromise(node.getId(), status.getNodesCount()));
     }
   }
@@ -86,10 +94,35 @@ final class Finalization {
             request -> request.writeMessage(promise),
             _ -> {
               if (raise.addPromisedNodes(nodeId).getPromisedNodesCount() == nodeCount) {
-                raiseLevel();
+                fenceShards();
               }
             },
             error -> fail(error, "node " + nodeId + " has not promised it")));
+  }
+
+  private void fenceShards() {
+    if (unfencedShardCount == 0) {
+      raiseLevel();
+    } else {
+      IntStream.range(0, metadataShard).forEach(this::fenceShard);
+    }
+  }
+
+  private void fenceShard(int shard) {
+    CompareAndSetRequest fence =
+        WriterFences.createFence(UnsaltedMerges.WRITER_ID, UnsaltedMerges.WRITER_EPOCH + 1);
+    calls.callLeader(
+        shard,
+        MessageType.COMPARE_AND_SET_VALUE,
+        nowNs.getAsLong() + STEP_TIMEOUT_NS,
+        ShardCall.of(
+            request -> request.writeMessage(fence),
+            _ -> {
+              if (--unfencedShardCount == 0) {
+                raiseLevel();
+              }
+            },
+            error -> fail(error, "shard " + shard + " has not confirmed it")));
   }
 
   private void raiseLevel() {

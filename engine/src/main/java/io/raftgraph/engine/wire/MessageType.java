@@ -175,6 +175,9 @@ public enum MessageType {
   /** The reply has a varint each for a shard and its bookmark position, for one or more shards. */
   AWAIT_MIRRORS(69, 2, protobuf(MirrorSelection.class), fields("bookmarkPairs:rest")),
 
+  /** The reply has the system values of the running deletions of these vertices. */
+  LIST_DELETIONS(68, 2, fields("[vertex:bytes]"), encodedBy("SystemValueCalls")),
+
   // Verification and clocks: 70-79
 
   LOG_DIGEST_MARKER(70, 1, EMPTY, fields("markerIndex:long")),

@@ -7,9 +7,9 @@ import static io.raftgraph.engine.wire.Format.protobuf;
 
 import io.raftgraph.graph.schema.ShardSchema;
 import io.raftgraph.graph.state.Deletion;
+import io.raftgraph.graph.state.LateMerges;
 import io.raftgraph.graph.state.RebuildTimes;
 import io.raftgraph.graph.state.ShardState;
-import io.raftgraph.graph.state.UpdatedEdges;
 import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.protocol.v1.Credential;
 import java.util.ArrayList;
@@ -94,12 +94,8 @@ public final class SystemKeys {
   public static final String DELETION_PREFIX =
       define(Deletion.KEY_PREFIX, 1, "Deletion", encodedBy("Deletion"));
 
-  public static final String ERASURE_UPDATE_PREFIX =
-      define(
-          UpdatedEdges.KEY_PREFIX,
-          2,
-          "UpdatedEdges",
-          fields("deletionKey:string source:bytes label:bytes key:bytes"));
+  public static final String LATE_MERGES =
+      define(LateMerges.KEY, 2, "LateMerges", fields("[pattern:long commitId:long]"));
 
   /** Holds the shards that may acknowledge an edge before this one has saved its in half. */
   public static final String EARLY_ACKNOWLEDGEMENT_SOURCES =

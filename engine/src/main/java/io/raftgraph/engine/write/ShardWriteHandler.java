@@ -3,6 +3,7 @@ package io.raftgraph.engine.write;
 import io.micrometer.core.instrument.Counter;
 import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.engine.clock.HeldBackTimes;
+import io.raftgraph.engine.lifecycle.DeletionQueries;
 import io.raftgraph.engine.lifecycle.Deletions;
 import io.raftgraph.engine.mirror.EarlyAcknowledgements;
 import io.raftgraph.engine.mirror.EarlySources;
@@ -23,6 +24,7 @@ import io.raftgraph.graph.outcome.RequestKey;
 import io.raftgraph.graph.outcome.RequestOutcome;
 import io.raftgraph.graph.state.LookupProbe;
 import io.raftgraph.graph.state.MutationSummary;
+import io.raftgraph.graph.state.RemoteDeletions;
 import io.raftgraph.graph.state.ShardState;
 import io.raftgraph.graph.store.MissingPages;
 import io.raftgraph.protocol.Errors;
@@ -62,6 +64,7 @@ final class ShardWriteHandler {
   private final WriteAdmission admission;
   private final Counter duplicateCounter;
   private final Deletions deletions;
+  private final DeletionQueries deletionQueries;
   private final LeaderScope<ChangeBudget.Account> accounts;
   private final MutationView mutation = new MutationView();
   private final WireReader mutations = new WireReader();
@@ -81,6 +84,7 @@ final class ShardWriteHandler {
             leader -> budget.new Account(leader, mirrors.getSender(leader)),
             ChangeBudget.Account::close);
     this.deletions = deletions;
+    deletionQueries = new DeletionQueries(loop, replicas);
     this.loop = loop;
     this.clock = clock;
     this.window = window;
@@ -113,7 +117,7 @@ final class ShardWriteHandler {
   }
 
   void handleCall(Replica leader, Caller caller, WireReader request) {
-    handlePart(leader, caller, request, null);
+    handlePart(leader, caller, request, null, RemoteDeletions.UNREAD);
   }
 
   /**
@@ -131,22 +135,60 @@ final class ShardWriteHandler {
             Math.min(timeoutNs, (deadlineNs - loop.getNowNs()) / 2),
             deadlineNs,
             unflushedShards ->
-                LeaderCalls.dispatchCall(
-                    (_, _, copy) -> {
-                      if (loop.getNowNs() - deadlineNs > 0) {
-                        caller.redirect();
-                      } else {
-                        handlePart(leader, caller, copy, unflushedShards);
-                      }
-                    },
-                    leader,
-                    caller,
-                    request));
+                resumePart(
+                    leader, caller, request, deadlineNs, unflushedShards, RemoteDeletions.UNREAD));
+  }
+
+  /** A put that changes nothing depends on the deletions that run in its edge's target shard. */
+  private void handleAfterQuery(
+      Replica leader,
+      Caller caller,
+      byte[] request,
+      long deadlineNs,
+      @Nullable BitSet unflushedShards) {
+    WireReader input = new WireReader(request);
+    boolean awaitsInHalves = ShardWriteHeader.decode(input).awaitsInHalves();
+    deletionQueries.readDeletions(
+        leader.getState(),
+        input,
+        awaitsInHalves ? null : deadlineNs,
+        remoteDeletions ->
+            resumePart(
+                leader,
+                caller,
+                new WireReader(request),
+                deadlineNs,
+                unflushedShards,
+                remoteDeletions));
+  }
+
+  private void resumePart(
+      Replica leader,
+      Caller caller,
+      WireReader request,
+      long deadlineNs,
+      @Nullable BitSet unflushedShards,
+      RemoteDeletions remoteDeletions) {
+    LeaderCalls.dispatchCall(
+        (_, _, copy) -> {
+          if (loop.getNowNs() - deadlineNs > 0) {
+            caller.redirect();
+          } else {
+            handlePart(leader, caller, copy, unflushedShards, remoteDeletions);
+          }
+        },
+        leader,
+        caller,
+        request);
   }
 
   /** {@code unflushedShards} is null unless this follows {@link #handleAfterFlush}. */
   private void handlePart(
-      Replica leader, Caller caller, WireReader request, @Nullable BitSet unflushedShards) {
+      Replica leader,
+      Caller caller,
+      WireReader request,
+      @Nullable BitSet unflushedShards,
+      RemoteDeletions remoteDeletions) {
     int requestOffset = request.position();
     if (!clock.isSynchronized()) {
       caller.redirect();
@@ -199,7 +241,13 @@ final class ShardWriteHandler {
 
       window.retainNextOutcome(leader.getEvaluator(), attemptTime);
 
-      outcome = evaluateRequest(leader, header, summary, request);
+      try {
+        outcome = evaluateRequest(leader, header, summary, request, remoteDeletions);
+      } catch (RemoteDeletions.UnreadException _) {
+        byte[] copy = Arrays.copyOfRange(request.array(), requestOffset, mutations.position());
+        handleAfterQuery(leader, caller, copy, deadlineNs, unflushedShards);
+        return;
+      }
     }
     if (outcome == null) {
       requestRetry(
@@ -278,7 +326,11 @@ final class ShardWriteHandler {
   }
 
   private @Nullable RequestOutcome evaluateRequest(
-      Replica leader, ShardWriteHeader header, MutationSummary summary, WireReader request) {
+      Replica leader,
+      ShardWriteHeader header,
+      MutationSummary summary,
+      WireReader request,
+      RemoteDeletions remoteDeletions) {
     ChangeBudget.Account account = accounts.get(leader);
     try {
       return leader
@@ -287,8 +339,9 @@ final class ShardWriteHandler {
               header.identity(),
               header.origin(),
               request,
+              remoteDeletions,
               new RequestCharge(account, summary.targetShards()));
-    } catch (CorruptFileException | RaftGraphException e) {
+    } catch (CorruptFileException | RaftGraphException | RemoteDeletions.UnreadException e) {
       throw e;
     } catch (RuntimeException e) {
       throw new RaftGraphException(new TaskGuard(leader, "a write").recordFailure(e));

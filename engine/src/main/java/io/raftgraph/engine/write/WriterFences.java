@@ -1,7 +1,10 @@
 package io.raftgraph.engine.write;
 
+import com.google.protobuf.ByteString;
 import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.engine.shard.SystemValueCalls;
 import io.raftgraph.engine.wire.SystemKeys;
+import io.raftgraph.engine.wire.proto.CompareAndSetRequest;
 import io.raftgraph.graph.state.Evaluator;
 import io.raftgraph.graph.state.SystemValue;
 import io.raftgraph.protocol.wire.WireReader;
@@ -10,7 +13,7 @@ import java.util.Comparator;
 import java.util.Map;
 
 /** The highest {@code writer_epoch} that a shard has evaluated for each {@code writer_id}. */
-final class WriterFences {
+public final class WriterFences {
   private static final int MAX_WRITER_COUNT = 1024;
 
   private WriterFences() {}
@@ -24,7 +27,7 @@ final class WriterFences {
       return true;
     }
     Evaluator evaluator = leader.getEvaluator();
-    String key = SystemKeys.WRITER_EPOCH_PREFIX + Long.toHexString(writerId);
+    String key = getKey(writerId);
     SystemValue stored = evaluator.getSystemValue(key);
     if (stored == null) {
       removeOldestWriters(leader);
@@ -34,8 +37,25 @@ final class WriterFences {
         return epoch == storedEpoch;
       }
     }
-    evaluator.setSystemValue(key, new WireWriter().writeLong(epoch).toByteArray());
+    evaluator.setSystemValue(key, encodeEpoch(epoch));
     return true;
+  }
+
+  /** Returns the request that sets a shard's epoch of {@code writerId}, whatever it was. */
+  public static CompareAndSetRequest createFence(long writerId, long epoch) {
+    return CompareAndSetRequest.newBuilder()
+        .setKey(getKey(writerId))
+        .setExpectedVersion(SystemValueCalls.ANY_VERSION)
+        .setValue(ByteString.copyFrom(encodeEpoch(epoch)))
+        .build();
+  }
+
+  private static String getKey(long writerId) {
+    return SystemKeys.WRITER_EPOCH_PREFIX + Long.toHexString(writerId);
+  }
+
+  private static byte[] encodeEpoch(long epoch) {
+    return new WireWriter().writeLong(epoch).toByteArray();
   }
 
   private static void removeOldestWriters(Replica leader) {

@@ -15,8 +15,8 @@ import io.raftgraph.protocol.v1.Mutation;
 import io.raftgraph.protocol.v1.UnchangedEdges;
 
 /**
- * Validates the two conditions that Cypher's commits need: {@code lock} of an edge mutation, and
- * {@code if_edges_unchanged} of a {@code delete_vertex}.
+ * Validates the two conditions that Cypher's commits need: {@code lock} of a put or an edge's
+ * delete, and {@code if_edges_unchanged} of a {@code delete_vertex}.
  */
 public final class CypherConditions {
   public static final int FEATURE_LEVEL = 2;
@@ -28,6 +28,7 @@ public final class CypherConditions {
   /** Returns the canonical encoding of the condition of {@code mutation}, which is not empty. */
   static byte[] encodeCondition(Mutation mutation) {
     return switch (mutation.getKindCase()) {
+      case PUT_VERTEX -> encodeLock(mutation.getPutVertex().getLock());
       case PUT_EDGE -> encodeLock(mutation.getPutEdge().getLock());
       case DELETE_EDGE -> encodeLock(mutation.getDeleteEdge().getLock());
       default -> encodeUnchangedEdges(mutation.getDeleteVertex().getIfEdgesUnchanged());
@@ -35,7 +36,10 @@ public final class CypherConditions {
   }
 
   private static byte[] encodeLock(MergeLock lock) {
-    if (lock.getAction() == MergeLock.Action.UNRECOGNIZED || lock.getHolder() == 0) {
+    checkSize(
+        "lock.search.next_key", lock.getSearch().getNextKeyBytes().size(), Limits.MAX_KEY_BYTES);
+    if (lock.getAction() == MergeLock.Action.UNRECOGNIZED
+        || (lock.getHolder() == 0 && lock.getAction() != MergeLock.Action.NONE)) {
       throw createInvalidError("lock", "needs a known action, and a holder other than 0");
     }
     return encodeKnownFields("lock", lock, MergeLock.parser());

@@ -151,9 +151,9 @@ public final class MutationValidator {
       }
       view.mustExist = true;
     } else if (fields.fieldNumber()
-        == (view.isEdge()
-            ? PutEdge.LOCK_FIELD_NUMBER
-            : DeleteVertex.IF_EDGES_UNCHANGED_FIELD_NUMBER)) {
+        == (view.kind == KindCase.DELETE_VERTEX
+            ? DeleteVertex.IF_EDGES_UNCHANGED_FIELD_NUMBER
+            : PutEdge.LOCK_FIELD_NUMBER)) {
       hasCypherCondition = true;
     } else if (fields.fieldNumber() == DeleteVertex.IF_NO_EDGES_FIELD_NUMBER) {
       view.requiresNoEdges = fields.number() != 0;

@@ -18,8 +18,14 @@ import org.jspecify.annotations.Nullable;
 public final class Deletion {
   public static final String KEY_PREFIX = "deletion/";
 
+  private static final int INCLUDES_VERTEX = 1;
+
+  /** From feature level 2 on. */
+  private static final int INCLUDES_UPDATES = 2;
+
   private final DeleteEdges selector;
   private final boolean includesVertex;
+  private final boolean includesUpdates;
 
   /** The encoding of {@link #lastVersions}, which is up to eight times shorter. */
   private final Slice encodedLastVersions;
@@ -32,12 +38,13 @@ public final class Deletion {
 
   private Deletion(
       DeleteEdges selector,
-      boolean includesVertex,
+      int flags,
       Slice encodedLastVersions,
       @Nullable RequestKey versionKey,
       Slice origin) {
     this.selector = selector;
-    this.includesVertex = includesVertex;
+    includesVertex = (flags & INCLUDES_VERTEX) != 0;
+    includesUpdates = (flags & INCLUDES_UPDATES) != 0;
     this.encodedLastVersions = encodedLastVersions;
     this.versionKey = versionKey;
     this.origin = origin;
@@ -52,7 +59,7 @@ public final class Deletion {
   public static Deletion decode(byte[] encoded) {
     WireReader input = new WireReader(encoded);
     DeleteEdges selector = input.readMessage(DeleteEdges.parser());
-    boolean includesVertex = input.readBoolean();
+    int flags = input.readByte();
     int offset = input.position();
     for (int count = input.readVarint32(); count > 0; count--) {
       var _ = input.readVarint();
@@ -60,7 +67,7 @@ public final class Deletion {
     Slice lastVersions = new Slice().wrap(encoded, offset, input.position() - offset);
     RequestKey versionKey = input.hasRemaining() ? RequestKey.decode(input) : null;
     Slice origin = input.hasRemaining() ? new Slice().readDelimited(input) : new Slice();
-    return new Deletion(selector, includesVertex, lastVersions, versionKey, origin);
+    return new Deletion(selector, flags, lastVersions, versionKey, origin);
   }
 
   public DeleteEdges getSelector() {
@@ -97,6 +104,11 @@ public final class Deletion {
     return selector.getErase();
   }
 
+  /** Returns whether an edge that is updated meanwhile is deleted too. */
+  public boolean coversUpdates() {
+    return includesUpdates || isErasure();
+  }
+
   public Cause getEdgeCause() {
     if (isErasure()) {
       return Cause.ERASURE;
@@ -126,7 +138,14 @@ public final class Deletion {
   }
 
   static byte[] encode(DeleteEdges selector, boolean includesVertex, long[] lastVersions) {
-    WireWriter output = new WireWriter().writeMessage(selector).writeBoolean(includesVertex);
+    return encode(selector, includesVertex, false, lastVersions);
+  }
+
+  static byte[] encode(
+      DeleteEdges selector, boolean includesVertex, boolean includesUpdates, long[] lastVersions) {
+    WireWriter output = new WireWriter().writeMessage(selector);
+    output.writeByte(
+        (includesVertex ? INCLUDES_VERTEX : 0) | (includesUpdates ? INCLUDES_UPDATES : 0));
     output.writeVarint(lastVersions.length);
     for (long version : lastVersions) {
       output.writeVarint(version);

@@ -2,6 +2,7 @@ package io.raftgraph.graph.state;
 
 import static java.util.Objects.requireNonNull;
 
+import io.raftgraph.graph.mutation.CypherConditions;
 import io.raftgraph.graph.mutation.MutationView;
 import io.raftgraph.graph.outcome.RequestIdentity;
 import io.raftgraph.graph.outcome.RequestKey;
@@ -61,7 +62,10 @@ final class DeletionEvaluator {
     long[] lastVersions = new long[state.getShardCount()];
     Arrays.setAll(lastVersions, evaluator::getReceivedVersion);
     lastVersions[state.getShard()] = evaluator.getNextVersion() - 1;
-    stagedDeletions.add(Deletion.encode(selector, includesVertex, lastVersions));
+    boolean includesUpdates =
+        !mutation.cypherCondition.isEmpty()
+            && state.getFeatureLevel() >= CypherConditions.FEATURE_LEVEL;
+    stagedDeletions.add(Deletion.encode(selector, includesVertex, includesUpdates, lastVersions));
     stagedBytes += stagedDeletions.getLast().length + graph.origin.length();
     Slice vertex = mutation.vertex.copy();
     stagedSelectors.computeIfAbsent(vertex, _ -> new ArrayList<>()).add(selector);
@@ -83,6 +87,9 @@ final class DeletionEvaluator {
 
   /** Returns whether an edge of the vertex of {@code delete} violates {@code condition}. */
   boolean hasChangedEdge(MutationView delete, UnchangedEdges condition) {
+    if (condition.getSelectsNoEdge()) {
+      return false;
+    }
     Map<Integer, Long> maxVersions = new HashMap<>();
     condition
         .getMaxVersionsList()

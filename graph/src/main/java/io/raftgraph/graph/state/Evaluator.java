@@ -14,7 +14,6 @@ import io.raftgraph.graph.outcome.RequestOutcome;
 import io.raftgraph.graph.schema.Attribution;
 import io.raftgraph.graph.schema.SchemaEnforcer;
 import io.raftgraph.graph.schema.ShardSchema;
-import io.raftgraph.graph.store.EdgeCursor;
 import io.raftgraph.graph.store.EdgeDirection;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.Limits;
@@ -25,6 +24,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -160,10 +160,10 @@ public final class Evaluator {
     return evaluate(identity, new Slice(), input);
   }
 
-  /** Evaluates a request that no budget limits. */
+  /** Evaluates a request that no budget limits, and whose target shards run no deletion. */
   public @Nullable RequestOutcome evaluate(
       RequestIdentity identity, Slice origin, WireReader input) {
-    return evaluate(identity, origin, input, _ -> {});
+    return evaluate(identity, origin, input, RemoteDeletions.NONE, _ -> {});
   }
 
   /**
@@ -175,10 +175,17 @@ public final class Evaluator {
    *     It throws to refuse the request
    * @return null if the request must wait for a deletion or a schema change; nothing is logged, and
    *     the request may be retried
+   * @throws RemoteDeletions.UnreadException if the request depends on unread {@code
+   *     remoteDeletions}
    */
   public @Nullable RequestOutcome evaluate(
-      RequestIdentity identity, Slice origin, WireReader input, IntConsumer chargeMemory) {
+      RequestIdentity identity,
+      Slice origin,
+      WireReader input,
+      RemoteDeletions remoteDeletions,
+      IntConsumer chargeMemory) {
     beginCall(input);
+    boolean isFinal = false;
     int startSize = entry.size();
     long startSequence = entry.nextSequence();
     int nextChargeBytes = 0;
@@ -192,7 +199,7 @@ public final class Evaluator {
           prefetchedEnd = LookupPrefetcher.prefetchMutations(state.getGraph(), input);
         }
         graph.checkReadLimit();
-        mutations.evaluate(mutation.decode(input));
+        mutations.evaluate(mutation.decode(input), remoteDeletions);
         int byteCount = entry.size() - startSize + deletions.getStagedBytes();
         if (byteCount > Limits.MAX_CHANGE_BYTES_PER_SHARD) {
           throw new RejectedException(Rejection.CHANGES_TOO_LARGE);
@@ -202,7 +209,9 @@ public final class Evaluator {
           chargeMemory.accept(deletions.getStagedBytes());
         }
       }
+      isFinal = true;
       deletions.startStaged(identity);
+      mergeLocks.logLateMerges(state, this);
       ShardSchema violatedRules = schema.findStagedRules();
       if (violatedRules != null) {
         setSchema(violatedRules);
@@ -212,11 +221,13 @@ public final class Evaluator {
       if (e.getRejection() == Rejection.DELETION_IN_PROGRESS) {
         return null;
       }
+      isFinal = true;
       results.setRejection(e.getRejection(), mutationIndex, e.getDetail());
     } catch (RuntimeException e) {
       rollBack(startSize, startSequence);
       throw e;
     } finally {
+      mergeLocks.endRequest(!isFinal);
       endCall();
     }
     RequestOutcome outcome = new RequestOutcome(identity, Slice.of(results.toByteArray()));
@@ -286,8 +297,9 @@ public final class Evaluator {
    * condition fails. Idempotent, so it needs no outcome. An exception leaves no effect.
    *
    * @param origin the changes record all of it
-   * @return the edges of an erasure that have another version. Their puts wait until they are
-   *     deleted or {@link #unlockEdges} is called, so that the erasure's next attempt succeeds
+   * @return the edges of a deletion that covers updates, if they have another version. Their puts
+   *     wait until they are deleted or {@link #unlockEdges} is called, so that the deletion's next
+   *     attempt succeeds
    */
   public List<Slice> deleteEdgesAtVersions(Slice origin, WireReader input) {
     List<Slice> lockedEdges = new ArrayList<>();
@@ -317,7 +329,7 @@ public final class Evaluator {
     runningDeletions.unlockEdges(lockedEdges);
   }
 
-  /** Returns a view of the {@link UpdatedEdges} of the erasure under {@code key}. */
+  /** Returns a view of the {@link UpdatedEdges} of the deletion under {@code key}. */
   public Set<UpdatedEdges.Edge> getUpdatedEdges(String key) {
     return runningDeletions.getUpdatedEdges(key);
   }
@@ -329,10 +341,18 @@ public final class Evaluator {
     return half == null ? 0 : half.version;
   }
 
-  /** Returns whether a running erasure of {@code target} covers its in half at {@code edge}. */
-  public boolean isInHalfBeingErased(Slice target, Slice label, EdgeCursor edge) {
-    return runningDeletions.isInHalfBeingErased(
-        target, label, state.getShardOf(edge.neighbor()), edge.version(), edge.timestampMs());
+  /** Returns whether a running erasure of {@code target} covers its in half of {@code edge}. */
+  public boolean isInHalfBeingErased(Slice target, UpdatedEdges.Edge edge) {
+    return runningDeletions.isInHalfBeingErased(target, edge);
+  }
+
+  /** Returns the system values of the unfinished deletions of {@code vertex}, by their keys. */
+  public Map<String, SystemValue> listDeletions(Slice vertex) {
+    Map<String, SystemValue> values = new HashMap<>();
+    for (String key : runningDeletions.getDeletionKeys(vertex)) {
+      values.put(key, Objects.requireNonNull(getSystemValue(key)));
+    }
+    return values;
   }
 
   /** Logs the last step of the {@link Deletion} under {@code key}, whose edges are all deleted. */

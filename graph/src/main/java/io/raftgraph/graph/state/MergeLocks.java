@@ -1,13 +1,17 @@
 package io.raftgraph.graph.state;
 
+import io.raftgraph.graph.mutation.CypherConditions;
 import io.raftgraph.graph.mutation.Rejection;
 import io.raftgraph.graph.mutation.Rejection.RejectedException;
 import io.raftgraph.protocol.v1.MergeLock;
+import io.raftgraph.protocol.v1.MergeSearch;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.Map;
 
 /**
- * The {@link MergeLock}s of one leader. They are only in its memory, and an action is not undone
- * with its request. Losing a lock is safe, because its holder's write then fails.
+ * The {@link MergeLock}s of one leader. They are only in its memory, and a rejection undoes no
+ * action. Losing a lock is safe, because its holder's write then fails.
  */
 final class MergeLocks {
   /** After this time, a holder that may have crashed no longer blocks others. */
@@ -21,10 +25,41 @@ final class MergeLocks {
   /** By name, oldest first. */
   private LinkedHashMap<Long, Lease> leases = new LinkedHashMap<>();
 
+  /** The leases that the current request has released. */
+  private Map<Long, Lease> releasedLeases = new HashMap<>();
+
+  /** The commit ids of the late merges in the current request, by pattern. */
+  private Map<Long, Long> lateCommitIds = new LinkedHashMap<>();
+
+  void addLateMerge(MergeSearch search) {
+    lateCommitIds.put(search.getPattern(), search.getCommitId());
+  }
+
+  /** Logs the current request's {@link LateMerges}, once it has succeeded. */
+  void logLateMerges(ShardState state, Evaluator evaluator) {
+    if (!lateCommitIds.isEmpty() && state.getFeatureLevel() >= CypherConditions.FEATURE_LEVEL) {
+      evaluator.setSystemValue(LateMerges.KEY, state.getLateMerges().addPending(lateCommitIds));
+    }
+  }
+
+  /** Ends a request. If it will be repeated, it holds the locks that it has released again. */
+  void endRequest(boolean isRepeated) {
+    if (isRepeated) {
+      leases.putAll(releasedLeases);
+    }
+    if (!releasedLeases.isEmpty() || !lateCommitIds.isEmpty()) {
+      releasedLeases = new HashMap<>();
+      lateCommitIds = new LinkedHashMap<>();
+    }
+  }
+
   /**
    * @throws RejectedException if the caller must roll back the request
    */
   void applyAction(MergeLock lock, long nowMs) {
+    if (lock.getAction() == MergeLock.Action.NONE) {
+      return;
+    }
     Lease lease = leases.get(lock.getName());
     boolean isOwn = lease != null && lease.holder() == lock.getHolder();
     boolean isHeldByOther = lease != null && !isOwn && nowMs < lease.endMs();
@@ -34,10 +69,13 @@ final class MergeLocks {
           // Of two holders that break each other's locks, the higher one goes on.
           case BREAK -> isHeldByOther && lease != null && lease.holder() > lock.getHolder();
           case RELEASE, UNRECOGNIZED -> !isOwn;
-          case ABANDON -> false;
+          case ABANDON, NONE -> false;
         };
     if (isRefused) {
       throw new RejectedException(Rejection.LOCK_NOT_HELD);
+    }
+    if (lease != null && lock.getAction() == MergeLock.Action.RELEASE) {
+      releasedLeases.put(lock.getName(), lease);
     }
     if (isOwn || lock.getAction() != MergeLock.Action.ABANDON) {
       leases.remove(lock.getName());

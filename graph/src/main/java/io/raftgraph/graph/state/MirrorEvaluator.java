@@ -101,7 +101,7 @@ final class MirrorEvaluator {
         if (isDiverged) {
           readLocalBeforeImage();
         }
-        deletions.onMirrorReceived(source, mirror);
+        deletions.onMirrorReceived(mirror);
         graph.origin.wrap(mirror.origin);
         graph.appendMirror(mirror);
       }

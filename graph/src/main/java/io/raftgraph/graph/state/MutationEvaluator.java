@@ -16,6 +16,8 @@ import io.raftgraph.protocol.v1.Change.Cause;
 import io.raftgraph.protocol.v1.Change.Operation;
 import io.raftgraph.protocol.v1.Filter;
 import io.raftgraph.protocol.v1.MergeLock;
+import io.raftgraph.protocol.v1.MergeSearch;
+import io.raftgraph.protocol.v1.Mutation.KindCase;
 import io.raftgraph.protocol.v1.MutationResult.Outcome;
 import io.raftgraph.protocol.v1.UnchangedEdges;
 import java.util.List;
@@ -69,19 +71,22 @@ final class MutationEvaluator {
    *
    * @throws RejectedException if the caller must roll back the request
    */
-  void evaluate(MutationView mutation) {
+  void evaluate(MutationView mutation, RemoteDeletions remoteDeletions) {
     schema.checkNames(mutation);
-    if (!mutation.cypherCondition.isEmpty() && mutation.isEdge()) {
+    if (!mutation.cypherCondition.isEmpty() && mutation.kind != KindCase.DELETE_VERTEX) {
       MergeLock lock = mutation.cypherCondition.parseMessage(MergeLock.parser());
       mergeLocks.applyAction(lock, entry.loggedTimeMs());
       if (lock.getAction() == MergeLock.Action.ABANDON) {
         results.addResult(Outcome.UNCHANGED, 0);
         return;
       }
+      if (lock.hasSearch()) {
+        checkSearch(mutation, lock.getSearch());
+      }
     }
     switch (mutation.kind) {
       case PUT_VERTEX -> putVertex(mutation);
-      case PUT_EDGE -> putEdge(mutation);
+      case PUT_EDGE -> putEdge(mutation, remoteDeletions);
       case DELETE_VERTEX -> deleteVertex(mutation);
       case DELETE_EDGE -> deleteEdge(mutation);
       case DELETE_EDGES ->
@@ -95,8 +100,26 @@ final class MutationEvaluator {
     Element edge = findEdge(delete);
     if (edge != null && edge.version == delete.expectedVersion) {
       appendEdgeChange(delete, edge, null, edge.timestampMs);
-    } else if (edge != null && delete.cause == Cause.ERASURE) {
+    } else if (edge != null && (delete.cause == Cause.ERASURE || delete.mustExist)) {
       locks.add(runningDeletions.lockEdge(delete));
+    }
+  }
+
+  private void checkSearch(MutationView mutation, MergeSearch search) {
+    if (state.getLateMerges().conflictsWith(search)
+        || (mutation.isEdge()
+            && !search.getNextKey().isEmpty()
+            && graph.findEdge(
+                    mutation.vertex,
+                    EdgeDirection.OUT,
+                    mutation.label,
+                    mutation.target,
+                    Slice.of(search.getNextKey()))
+                != null)) {
+      throw new RejectedException(Rejection.CONDITION_FAILED);
+    }
+    if (search.getIsLate()) {
+      mergeLocks.addLateMerge(search);
     }
   }
 
@@ -136,10 +159,9 @@ final class MutationEvaluator {
     }
   }
 
-  private void putEdge(MutationView put) {
+  private void putEdge(MutationView put, RemoteDeletions remoteDeletions) {
     Element edge = findEdge(put);
-    if (edge != null
-        && (runningDeletions.isBeingErased(put, edge) || runningDeletions.isLocked(put))) {
+    if (edge != null && runningDeletions.blocksUpdate(put, edge)) {
       throw new RejectedException(Rejection.DELETION_IN_PROGRESS);
     }
     checkVersionIsCurrent(put, edge);
@@ -159,11 +181,21 @@ final class MutationEvaluator {
     // Only a new version lets the edge survive a deletion that began before this put.
     if (timestampMs == edge.timestampMs
         && after.equals(edge.properties)
-        && !runningDeletions.isBeingDeleted(put, edge)) {
+        && !runningDeletions.isBeingDeleted(put, edge)
+        && !needsNewVersion(put, edge, remoteDeletions)) {
       results.addResult(Outcome.UNCHANGED, edge.version);
     } else {
       results.addResult(Outcome.UPDATED, appendPut(put, edge, after, timestampMs));
     }
+  }
+
+  private boolean needsNewVersion(MutationView put, Element edge, RemoteDeletions deletions) {
+    return switch (deletions.getAction(
+        put.target, put.label, edge, needsCurrentVersion(put), state)) {
+      case KEEP_VERSION -> false;
+      case RAISE_VERSION -> true;
+      case WAIT -> throw new RejectedException(Rejection.DELETION_IN_PROGRESS);
+    };
   }
 
   /** Returns the new version. The limits then see the edge like any other pending one. */
@@ -220,6 +252,14 @@ final class MutationEvaluator {
 
   /** A deletion is ordered at its start, so the version of an edge that it covers is outdated. */
   private void checkVersionIsCurrent(MutationView mutation, @Nullable Element edge) {
+    if (needsCurrentVersion(mutation)
+        && edge != null
+        && runningDeletions.isBeingDeleted(mutation, edge)) {
+      throw new RejectedException(Rejection.DELETION_IN_PROGRESS);
+    }
+  }
+
+  private static boolean needsCurrentVersion(MutationView mutation) {
     // A put that only tests the edge must not let it survive.
     boolean isCheck =
         mutation.mustExist
@@ -228,11 +268,7 @@ final class MutationEvaluator {
             && !mutation.hasTimestamp
             && mutation.properties.isEmpty()
             && mutation.increments.isEmpty();
-    if ((mutation.hasExpectedVersion || isCheck)
-        && edge != null
-        && runningDeletions.isBeingDeleted(mutation, edge)) {
-      throw new RejectedException(Rejection.DELETION_IN_PROGRESS);
-    }
+    return mutation.hasExpectedVersion || isCheck;
   }
 
   private @Nullable Element checkCondition(MutationView mutation, @Nullable Element element) {

@@ -19,8 +19,9 @@ import java.util.stream.Stream;
 /**
  * Decides what a leader's unfinished {@link Deletion}s mean for the changes that arrive meanwhile.
  *
- * <p>No update may take an edge out of an erasure. A put of a covered edge waits if this shard
- * decides it. If another shard does, the edge joins the {@link UpdatedEdges}.
+ * <p>No update may take an edge out of a deletion that {@linkplain Deletion#coversUpdates covers
+ * updates}. A put of a covered edge waits if this shard decides it. If another shard does, the edge
+ * joins the {@link UpdatedEdges}.
  */
 final class RunningDeletions {
   private final ShardState state;
@@ -29,7 +30,7 @@ final class RunningDeletions {
   private final Set<Slice> verticesBeingDeleted = new HashSet<>();
   private final Map<Slice, Map<String, Deletion>> deletionsByVertexAndKey = new HashMap<>();
 
-  /** The edges whose puts wait for another shard's erasure, by {@link #encodeIdentity}. */
+  /** The edges whose puts wait for another shard's deletion, by {@link #encodeIdentity}. */
   private final Set<Slice> lockedEdges = new HashSet<>();
 
   private long byteCount;
@@ -37,10 +38,17 @@ final class RunningDeletions {
   RunningDeletions(ShardState state, Evaluator evaluator, PendingGraph graph) {
     this.state = state;
     this.graph = graph;
-    updatedEdges = new UpdatedEdges(state, evaluator);
+    updatedEdges = new UpdatedEdges(evaluator);
     state
         .listSystemValues(Deletion.KEY_PREFIX)
-        .forEach((key, value) -> addDeletion(key, value.bytes()));
+        .forEach(
+            (key, value) -> {
+              if (UpdatedEdges.isEdgeKey(state, key)) {
+                updatedEdges.loadEdge(key, value.bytes());
+              } else {
+                addDeletion(key, value.bytes());
+              }
+            });
   }
 
   /** Returns the encoded length of all deletions. */
@@ -98,19 +106,32 @@ final class RunningDeletions {
         && findDeletions(identity, edge).anyMatch(Deletion::isErasure);
   }
 
-  /** Returns whether an erasure of {@code target} covers that in half. */
-  boolean isInHalfBeingErased(
-      Slice target, Slice label, int sourceShard, long version, long timestampMs) {
-    return listDeletions(target)
+  /** Returns whether a put of {@code edge}, whose source is in this shard, must wait. */
+  boolean blocksUpdate(MutationView identity, Element edge) {
+    return isLocked(identity)
+        || (!deletionsByVertexAndKey.isEmpty()
+            && findDeletions(identity, edge).anyMatch(Deletion::coversUpdates));
+  }
+
+  /**
+   * Returns whether an erasure of {@code target} covers that in half, or an earlier state of it.
+   */
+  boolean isInHalfBeingErased(Slice target, UpdatedEdges.Edge edge) {
+    return deletionsByVertexAndKey.getOrDefault(target, Map.of()).entrySet().stream()
+        .filter(entry -> entry.getValue().isErasure())
         .anyMatch(
-            deletion ->
-                deletion.isErasure()
-                    && deletion.coversHalf(
-                        EdgeDirection.IN, label, sourceShard, version, timestampMs));
+            entry ->
+                updatedEdges.getEdges(entry.getKey()).contains(edge)
+                    || coversInHalf(entry.getValue(), target, edge));
+  }
+
+  /** Returns the keys of the deletions of {@code vertex}. */
+  Set<String> getDeletionKeys(Slice vertex) {
+    return deletionsByVertexAndKey.getOrDefault(vertex, Map.of()).keySet();
   }
 
   /** Must precede the change of the in half that {@code mirror} causes. */
-  void onMirrorReceived(int sourceShard, ChangeView mirror) {
+  void onMirrorReceived(ChangeView mirror) {
     if (deletionsByVertexAndKey.isEmpty() || (mirror.isPut() && !mirror.hasBefore)) {
       return;
     }
@@ -118,8 +139,8 @@ final class RunningDeletions {
         .getOrDefault(mirror.target, Map.of())
         .forEach(
             (key, deletion) -> {
-              if (deletion.isErasure()) {
-                trackUpdate(key, deletion, sourceShard, mirror);
+              if (deletion.coversUpdates()) {
+                trackUpdate(key, deletion, mirror);
               }
             });
   }
@@ -135,7 +156,7 @@ final class RunningDeletions {
     return identity;
   }
 
-  boolean isLocked(MutationView edge) {
+  private boolean isLocked(MutationView edge) {
     return !lockedEdges.isEmpty() && lockedEdges.contains(encodeIdentity(edge));
   }
 
@@ -156,19 +177,27 @@ final class RunningDeletions {
     return Slice.of(output.toByteArray());
   }
 
-  private void trackUpdate(String key, Deletion erasure, int sourceShard, ChangeView mirror) {
+  private void trackUpdate(String key, Deletion deletion, ChangeView mirror) {
     UpdatedEdges.Edge edge = new UpdatedEdges.Edge(mirror.source, mirror.label, mirror.key);
     if (!mirror.isPut()) {
       updatedEdges.removeEdge(key, edge);
       return;
     }
-    Element before =
-        graph.findEdge(mirror.target, EdgeDirection.IN, mirror.label, mirror.source, mirror.key);
-    if (before != null
-        && erasure.coversHalf(
-            EdgeDirection.IN, mirror.label, sourceShard, before.version, before.timestampMs)) {
+    if (coversInHalf(deletion, mirror.target, edge)) {
       updatedEdges.addEdge(key, edge);
     }
+  }
+
+  private boolean coversInHalf(Deletion deletion, Slice target, UpdatedEdges.Edge edge) {
+    Element half =
+        graph.findEdge(target, EdgeDirection.IN, edge.label(), edge.source(), edge.key());
+    return half != null
+        && deletion.coversHalf(
+            EdgeDirection.IN,
+            edge.label(),
+            state.getShardOf(edge.source()),
+            half.version,
+            half.timestampMs);
   }
 
   private Stream<Deletion> findDeletions(MutationView identity, Element edge) {

@@ -59,6 +59,7 @@ public final class ShardState implements AutoCloseable {
   private final OutcomeTable outcomes;
   private final SystemValueTable systemValues = new SystemValueTable();
   private final MirrorLinks links;
+  private final LateMerges lateMerges;
   private final List<SystemValueListener> listeners = new ArrayList<>();
   private final ArrayDeque<SystemValueUpdate> unreportedUpdates = new ArrayDeque<>();
   private EntryReader entry = new EntryReader();
@@ -95,6 +96,9 @@ public final class ShardState implements AutoCloseable {
     loggedTimeMs = input.readLong();
     outcomesExpiredThroughMs = input.readLong();
     systemValues.load(input);
+    if (systemValues.get(LateMerges.KEY) != null) {
+      lateMerges.forgetEarlierEntries();
+    }
     featureLevel = decodeFeatureLevel(systemValues.get(FEATURE_LEVEL_KEY));
     declareDerivedStructures(systemValues.get(ShardSchema.KEY));
     while (input.hasRemaining()) {
@@ -109,6 +113,7 @@ public final class ShardState implements AutoCloseable {
     this.graph = graph;
     this.shardCount = shardCount;
     this.links = new MirrorLinks(shard, shardCount);
+    lateMerges = new LateMerges(shardCount);
   }
 
   /** Returns the sequence of the first change after {@code snapshot}. */
@@ -202,6 +207,7 @@ public final class ShardState implements AutoCloseable {
   /** Drops the evaluator and its pending state. */
   public void stopLeading() {
     evaluator = null;
+    lateMerges.discardPending();
   }
 
   /** Returns whether an outbox still refers to an applied payload in {@code array}. */
@@ -361,6 +367,10 @@ public final class ShardState implements AutoCloseable {
     outcomes.close();
   }
 
+  LateMerges getLateMerges() {
+    return lateMerges;
+  }
+
   MirrorLinks getLinks() {
     return links;
   }
@@ -406,10 +416,15 @@ public final class ShardState implements AutoCloseable {
       graph.retirePropertyIds(pendingRetiredIds);
       pendingRetiredIds = null;
     }
+    lateMerges.onEntryApplied(index);
     while (!unreportedUpdates.isEmpty()) {
       SystemValueUpdate update = unreportedUpdates.remove();
+      SystemValue value = update.value();
+      if (value != null && update.key().equals(LateMerges.KEY)) {
+        lateMerges.onValueApplied(index, value.bytes());
+      }
       for (SystemValueListener listener : List.copyOf(listeners)) {
-        listener.onSystemValueApplied(index, update.key(), update.value());
+        listener.onSystemValueApplied(index, update.key(), value);
       }
     }
   }

@@ -75,6 +75,10 @@ public final class GraphSamples {
             DeleteEdges.newBuilder().setVertex(SOURCE).build(), true, new long[] {201, 202});
     Slice origin = Origins.encode("job", Slice.of("id"));
     samples.add("Deletion", Deletion.appendRequest(deletion, identity.key(), origin));
+    samples.add(
+        "Deletion that includes updates",
+        Deletion.encode(
+            DeleteEdges.newBuilder().setVertex(SOURCE).build(), true, true, new long[0]));
     samples.add("Origins", origin.toByteArray());
     for (HiddenRecord kind : HiddenRecord.values()) {
       samples.add("HiddenRecord " + kind, new byte[] {(byte) kind.code});

@@ -11,6 +11,7 @@ import io.raftgraph.client.Elements;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.RequestContext;
 import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.engine.wire.FeatureRange;
 import io.raftgraph.graph.store.GraphView;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.ShardRouting;
@@ -100,12 +101,33 @@ public final class BlockingCluster implements AutoCloseable {
   /** The methods that use {@link #SHARD_COUNT} do not work with another {@code shardCount}. */
   BlockingCluster(
       long seed, int nodeCount, int shardCount, int replicaCount, Map<String, String> settings) {
+    this(seed, nodeCount, shardCount, replicaCount, settings, FeatureRange.SUPPORTED.max());
+  }
+
+  private BlockingCluster(
+      long seed,
+      int nodeCount,
+      int shardCount,
+      int replicaCount,
+      Map<String, String> settings,
+      int featureLevel) {
     scheduler = new Scheduler(new SplittableRandom(seed));
     Profile profile =
         new Profile(
             nodeCount, shardCount, replicaCount, 0, 0, STEP_NS, STEP_NS, 0, List.of(), settings);
-    cluster = new SimulatedCluster(scheduler, profile, new Coverage());
+    cluster =
+        new SimulatedCluster(
+            scheduler,
+            profile,
+            new Coverage(),
+            (created, nodes) -> created.createMap(nodes, featureLevel));
     runUntil(() -> IntStream.range(0, shardCount).allMatch(shard -> findLeader(shard).isPresent()));
+  }
+
+  /** Starts a cluster at the lowest feature level, as after an upgrade. */
+  public static BlockingCluster startUnfinalized(long seed, int replicaCount) {
+    return new BlockingCluster(
+        seed, NODE_COUNT, SHARD_COUNT, replicaCount, Map.of(), FeatureRange.SUPPORTED.min());
   }
 
   /** Returns a vertex of {@code shard} with {@code label}. */

@@ -38,7 +38,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @ValueSource(booleans = {false, true})
 final class ErasureCoverageTest {
   @Parameter private boolean isFinalized;
-  @AutoClose private final BlockingCluster cluster = new BlockingCluster(1, 1, Map.of());
+  @AutoClose private final BlockingCluster cluster = BlockingCluster.startUnfinalized(1, 1);
   private final int targetNodeId = cluster.findLeader(0).orElseThrow();
   private final int sourceShard =
       IntStream.range(1, BlockingCluster.SHARD_COUNT)
@@ -114,8 +114,6 @@ final class ErasureCoverageTest {
   }
 
   @Test
-  @ExpectedFailure(
-      "a running delete of in edges removes an edge that another shard has put unchanged")
   void equalPutFromAnotherShardSurvivesARunningDelete() {
     List<Mutation> puts =
         IntStream.range(0, 3000)
@@ -128,6 +126,48 @@ final class ErasureCoverageTest {
     cluster.call(sourceNodeId, Mutations.createRequest(puts.getFirst()), WriteResponse.parser());
     cluster.runUntil(delete::isDone);
     assertThat(readPayees()).as("the edge that was put during the delete").hasSize(1);
+  }
+
+  @Test
+  void equalPutIsUnchangedUnlessARunningDeleteCoversItsEdge() {
+    Mutation other = Mutations.putEdge(payer, "used", payee, "", 1, Map.of());
+    cluster.write(List.of(other));
+    cluster.write(
+        IntStream.range(0, 3000)
+            .mapToObj(key -> Mutations.putEdge(payer, "paid", payee, "k" + key, key, Map.of()))
+            .toList());
+    Mutation.Builder delete = Mutation.newBuilder();
+    delete
+        .getDeleteEdgesBuilder()
+        .setVertex(payee)
+        .addLabels("paid")
+        .setDirection(DeleteEdges.Direction.IN);
+    CompletableFuture<byte[]> reply =
+        cluster.send(targetNodeId, Mutations.createRequest(delete.build()));
+    cluster.runUntil(() -> !cluster.getChanges(sourceShard).getLast().hasAfter());
+
+    WriteResponse response =
+        cluster.call(sourceNodeId, Mutations.createRequest(other), WriteResponse.parser());
+
+    assertThat(reply).isNotDone();
+    assertThat(response.getResults(0).getOutcome()).isEqualTo(MutationResult.Outcome.UNCHANGED);
+  }
+
+  @Test
+  void equalPutIntoAnUnreachableShardIsRefusedUnlessItWaitsOnlyForItsSource() {
+    WriteRequest put =
+        Mutations.createRequest(createPayment(1)).toBuilder().setRequestIdIsUnique(true).build();
+    WriteRequest earlyPut = put.toBuilder().setWaitFor(WriteRequest.WaitFor.SOURCE).build();
+    cluster.call(sourceNodeId, earlyPut, WriteResponse.parser());
+    cluster.runFor(Duration.ofSeconds(1));
+    cluster.isolateNode(targetNodeId);
+
+    CompletableFuture<byte[]> reply = cluster.send(sourceNodeId, put);
+    cluster.runUntil(reply::isDone);
+    WriteResponse response = cluster.call(sourceNodeId, earlyPut, WriteResponse.parser());
+
+    assertThat(reply.exceptionNow()).hasMessageContaining("UNAVAILABLE");
+    assertThat(response.getResults(0).getOutcome()).isEqualTo(MutationResult.Outcome.UPDATED);
   }
 
   @Test
@@ -193,9 +233,6 @@ final class ErasureCoverageTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void erasureCoversEdgesThatAreUpdatedMeanwhile(boolean restartsTarget) {
-    if (restartsTarget) {
-      finalizeUpgrade();
-    }
     int edgeCount = 3000;
     cluster.write(
         IntStream.range(0, edgeCount)
@@ -246,7 +283,7 @@ final class ErasureCoverageTest {
             .getEdgesList();
     assertThat(edges).filteredOn(edge -> edge.getPropertiesCount() > 1).isEmpty();
     assertThat(edges).extracting(Edge::getKey).contains("new");
-    assertThat(cluster.getReplica(targetNodeId, 0).getState().listSystemValues("erasure"))
+    assertThat(cluster.getReplica(targetNodeId, 0).getState().listSystemValues(Deletion.KEY_PREFIX))
         .isEmpty();
   }
 

@@ -6,6 +6,7 @@ import io.raftgraph.cypher.error.ErrorKind;
 import io.raftgraph.cypher.graph.Mutation;
 import io.raftgraph.cypher.transaction.Transaction;
 import io.raftgraph.cypher.value.EdgeId;
+import io.raftgraph.engine.upgrade.UnsaltedMerges;
 import io.raftgraph.graph.mutation.CypherConditions;
 import io.raftgraph.graph.mutation.FieldChecks;
 import io.raftgraph.graph.mutation.MutationValidator;
@@ -21,6 +22,7 @@ import io.raftgraph.protocol.v1.WriteResponse;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -71,6 +73,7 @@ final class Commit {
     /** The index of each of {@link #mutations} in the transaction. */
     final IntArrayList indexes = new IntArrayList();
 
+    int shard;
     State state = State.NOT_APPLIED;
 
     /** The error of the last attempt. */
@@ -91,6 +94,8 @@ final class Commit {
   private final RetryPolicy retries;
   private final Budget budget;
   private final List<Part> parts = new ArrayList<>();
+  private final boolean hasUnsaltedKeys;
+  private MergeSearches searches = new MergeSearches(0, List.of());
   private long[] versions = new long[0];
   private long deadlineNs;
   private boolean hasStalled;
@@ -100,7 +105,9 @@ final class Commit {
       RandomGenerator random,
       Bookmarks bookmarks,
       RetryPolicy retries,
-      Budget budget) {
+      Budget budget,
+      boolean hasUnsaltedKeys) {
+    this.hasUnsaltedKeys = hasUnsaltedKeys;
     this.api = api;
     this.random = random;
     this.bookmarks = bookmarks;
@@ -113,7 +120,7 @@ final class Commit {
     versions = new long[mutations.size()];
     for (ErrorDetail error = tryCommit(mutations); error != null; error = tryCommit(mutations)) {
       if (!hasNoEffect()) {
-        throw createFailure(error);
+        throw createFailure(error, deleteOvertakenPaths(mutations));
       }
       retries.awaitRetry(error, budget);
     }
@@ -130,7 +137,9 @@ final class Commit {
     deadlineNs =
         api.getMonotonicTimeNs() + Math.max(budget.getRemainingTime().toNanos(), MIN_TIMEOUT_NS);
     parts.clear();
-    LockRequests locks = new LockRequests(api, random.nextLong(), mutations);
+    long holder = random.nextLong();
+    searches = new MergeSearches(holder, mutations);
+    LockRequests locks = new LockRequests(api, holder, searches, mutations);
     Collection<Map<Integer, Part>> phases = splitMutations(mutations, locks, firstAttemptTimeMs);
     if (parts.size() > 1) {
       validateParts();
@@ -204,7 +213,8 @@ final class Commit {
     List<Part> refused = parts.stream().filter(Part::hasLostLock).toList();
     for (Part part : refused) {
       part.request.setRequestId(createRequestId()).clearMutations();
-      part.mutations.forEach(mutation -> part.request.addMutations(createMessage(mutation, locks)));
+      part.mutations.forEach(
+          mutation -> part.request.addMutations(createMessage(mutation, part.shard, locks)));
     }
     sendPhase(refused);
   }
@@ -225,26 +235,34 @@ final class Commit {
     Map<Integer, Map<Integer, Part>> phases = new TreeMap<>();
     for (int i = 0; i < shards.length; i++) {
       Mutation mutation = mutations.get(i);
-      if (mutation instanceof Mutation.LockPattern) {
+      if (mutation instanceof Mutation.LockPattern || mutation instanceof Mutation.CheckSearch) {
         continue;
       }
       Part part =
           phases
               .computeIfAbsent(isAtomic ? 0 : getPhase(mutation), _ -> new TreeMap<>())
-              .computeIfAbsent(shards[i], _ -> addPart(firstAttemptTimeMs));
+              .computeIfAbsent(shards[i], shard -> addPart(shard, firstAttemptTimeMs));
       part.mutations.add(mutation);
       part.indexes.addInt(i);
-      part.request.addMutations(createMessage(mutation, locks));
+      part.request.addMutations(createMessage(mutation, part.shard, locks));
     }
     return phases.values();
   }
 
-  private io.raftgraph.protocol.v1.Mutation createMessage(Mutation mutation, LockRequests locks) {
+  private io.raftgraph.protocol.v1.Mutation createMessage(
+      Mutation mutation, int shard, LockRequests locks) {
     return switch (mutation) {
-      case Mutation.PutEdge put -> MutationMessages.toMessage(put, locks.findRelease(put.id()));
+      case Mutation.PutVertex put ->
+          MutationMessages.toMessage(put, searches.addSearch(put, shard, null));
+      case Mutation.PutEdge put ->
+          MutationMessages.toMessage(
+              put, searches.addSearch(put, shard, locks.findRelease(put.id())));
       case Mutation.DeleteVertex delete
-          when api.getFeatureLevel() < CypherConditions.FEATURE_LEVEL ->
-          MutationMessages.toMessage(delete.withoutUnchangedEdges(), null);
+          when api.getFeatureLevel() < CypherConditions.FEATURE_LEVEL -> {
+        var message = MutationMessages.toMessage(delete, null).toBuilder();
+        message.getDeleteVertexBuilder().clearIfEdgesUnchanged();
+        yield message.build();
+      }
       default -> MutationMessages.toMessage(mutation, null);
     };
   }
@@ -253,12 +271,22 @@ final class Commit {
     return switch (mutation) {
       case Mutation.DeleteEdge _ -> 0;
       case Mutation.PutVertex _, Mutation.DeleteVertex _, Mutation.CheckVertex _ -> 1;
-      case Mutation.PutEdge _, Mutation.CheckEdge _, Mutation.LockPattern _ -> 2;
+      case Mutation.PutEdge _,
+          Mutation.CheckEdge _,
+          Mutation.LockPattern _,
+          Mutation.CheckSearch _ ->
+          2;
     };
   }
 
-  private Part addPart(long firstAttemptTimeMs) {
+  private Part addPart(int shard, long firstAttemptTimeMs) {
     Part part = new Part();
+    part.shard = shard;
+    if (hasUnsaltedKeys) {
+      part.request
+          .setWriterId(UnsaltedMerges.WRITER_ID)
+          .setWriterEpoch(UnsaltedMerges.WRITER_EPOCH);
+    }
     part.request
         .setRequestId(createRequestId())
         .setRequestIdIsUnique(true)
@@ -338,7 +366,26 @@ final class Commit {
     return parts.stream().allMatch(part -> part.state == State.NOT_APPLIED);
   }
 
-  private CypherException createFailure(ErrorDetail error) {
+  /** See {@link OvertakenPaths#deletePaths}. A part with an unknown outcome may complete a path. */
+  private Set<Object> deleteOvertakenPaths(List<Mutation> mutations) {
+    if (parts.stream().anyMatch(part -> part.state == State.UNKNOWN)) {
+      return Set.of();
+    }
+    Map<Object, Long> writtenVersions = new HashMap<>();
+    for (Part part : parts) {
+      for (int i = 0; part.state == State.APPLIED && i < part.mutations.size(); i++) {
+        long version = versions[part.indexes.getInt(i)];
+        if (part.mutations.get(i) instanceof Mutation.PutVertex put) {
+          writtenVersions.put(put.id(), version);
+        } else if (part.mutations.get(i) instanceof Mutation.PutEdge put) {
+          writtenVersions.put(put.id(), version);
+        }
+      }
+    }
+    return new OvertakenPaths(api, writtenVersions).deletePaths(mutations);
+  }
+
+  private CypherException createFailure(ErrorDetail error, Set<Object> deletedElements) {
     String cause =
         Errors.isFinalRejection(error.getCode())
             ? NativeErrors.convertError(error).getMessage()
@@ -369,6 +416,11 @@ final class Commit {
                 .collect(Collectors.joining(", ")));
         message.append(countsByChange.size() > MAX_LISTED_CHANGES ? ", and more." : ".");
       }
+    }
+    if (!deletedElements.isEmpty()) {
+      message.append(
+          " Another MERGE has created the same path, so the commit has sent deletes for %d of its applied writes."
+              .formatted(deletedElements.size()));
     }
     return new CypherException(ErrorKind.PARTIALLY_APPLIED, message.toString());
   }

@@ -1,5 +1,6 @@
 package io.raftgraph.server.cypher.store;
 
+import io.raftgraph.cypher.graph.DataMapping;
 import io.raftgraph.cypher.graph.Mutation;
 import io.raftgraph.cypher.value.EdgeId;
 import io.raftgraph.graph.mutation.CypherConditions;
@@ -11,6 +12,7 @@ import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.MergeLock;
 import io.raftgraph.protocol.v1.WriteRequest;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -42,6 +44,7 @@ final class LockRequests {
 
   private final NativeApi api;
   private final long holder;
+  private final MergeSearches searches;
 
   // By shard.
   private final Map<Integer, WriteRequest.Builder> acquisitions = new TreeMap<>();
@@ -52,14 +55,15 @@ final class LockRequests {
   private final Set<ShardLock> locks = new HashSet<>();
   private final Map<EdgeId, MergeLock> releasesByEdge = new HashMap<>();
 
-  private LockRequests(NativeApi api, long holder) {
+  private LockRequests(NativeApi api, long holder, MergeSearches searches) {
+    this.searches = searches;
     this.api = api;
     this.holder = holder | 1;
   }
 
   /** {@code holder} must be random. */
-  LockRequests(NativeApi api, long holder, List<Mutation> mutations) {
-    this(api, holder);
+  LockRequests(NativeApi api, long holder, MergeSearches searches, List<Mutation> mutations) {
+    this(api, holder, searches);
     for (Mutation mutation : mutations) {
       if (mutation instanceof Mutation.LockPattern lock
           && api.getFeatureLevel() >= CypherConditions.FEATURE_LEVEL) {
@@ -74,7 +78,7 @@ final class LockRequests {
    * attempt does not count.
    */
   @Nullable LockRequests createRenewal(long newHolder, Set<EdgeId> remainingEdges) {
-    LockRequests renewal = new LockRequests(api, newHolder);
+    LockRequests renewal = new LockRequests(api, newHolder, searches);
     for (Mutation.LockPattern lock : patterns) {
       List<Mutation.CheckEdge> edges =
           lock.newEdges().stream().filter(edge -> remainingEdges.contains(edge.id())).toList();
@@ -89,6 +93,29 @@ final class LockRequests {
       vertexChecks.forEach(check -> renewal.addCheck(renewal.remoteChecks, check, null));
     }
     return renewal;
+  }
+
+  /**
+   * Acquires the lock {@code name} at the sources of {@code edges}, and frees it in the same
+   * requests. Returns the first error. {@code holder} must be random.
+   */
+  static @Nullable ErrorDetail probeLock(
+      NativeApi api, long holder, long name, Collection<EdgeId> edges) {
+    if (api.getFeatureLevel() < CypherConditions.FEATURE_LEVEL) {
+      return null;
+    }
+    LockRequests probe = new LockRequests(api, holder, new MergeSearches(0, List.of()));
+    for (EdgeId edge : edges) {
+      // No edge has this key.
+      String key = DataMapping.GENERATED_KEY_PREFIX + Long.toHexString(holder);
+      Mutation.CheckEdge check =
+          new Mutation.CheckEdge(
+              new EdgeId(edge.source(), edge.label(), edge.target(), key),
+              new Mutation.ExpectedState(0, null));
+      probe.addCheck(probe.acquisitions, check, probe.createAction(name, MergeLock.Action.ACQUIRE));
+      probe.addCheck(probe.acquisitions, check, probe.createAction(name, MergeLock.Action.ABANDON));
+    }
+    return probe.acquireLocks();
   }
 
   /** Returns the first error, after which nothing is held. */
@@ -120,22 +147,23 @@ final class LockRequests {
     for (Mutation.CheckEdge edge : newEdges) {
       int shard = getShard(edge);
       if (locks.add(new ShardLock(shard, lock.name()))) {
-        addCheck(acquisitions, edge, createAction(lock, MergeLock.Action.ACQUIRE));
-        releasesByEdge.put(edge.id(), createAction(lock, MergeLock.Action.RELEASE));
-        addCheck(releases, edge, createAction(lock, MergeLock.Action.ABANDON));
+        addCheck(acquisitions, edge, createAction(lock.name(), MergeLock.Action.ACQUIRE));
+        releasesByEdge.put(edge.id(), createAction(lock.name(), MergeLock.Action.RELEASE));
+        addCheck(releases, edge, createAction(lock.name(), MergeLock.Action.ABANDON));
       }
     }
     for (Mutation.CheckEdge edge : lock.checks()) {
       if (locks.contains(new ShardLock(getShard(edge), lock.name()))) {
         addCheck(acquisitions, edge, null);
       } else {
-        addCheck(remoteChecks, edge, createAction(lock, MergeLock.Action.BREAK));
+        MergeLock action = createAction(lock.name(), MergeLock.Action.BREAK);
+        addCheck(remoteChecks, edge, searches.addSearch(edge, getShard(edge), action));
       }
     }
   }
 
-  private MergeLock createAction(Mutation.LockPattern lock, MergeLock.Action action) {
-    return MergeLock.newBuilder().setAction(action).setName(lock.name()).setHolder(holder).build();
+  private MergeLock createAction(long name, MergeLock.Action action) {
+    return MergeLock.newBuilder().setAction(action).setName(name).setHolder(holder).build();
   }
 
   private void addCheck(

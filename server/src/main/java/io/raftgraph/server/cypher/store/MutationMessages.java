@@ -18,15 +18,17 @@ import org.jspecify.annotations.Nullable;
 final class MutationMessages {
   private MutationMessages() {}
 
-  /** {@code lock} applies only to the put or the check of an edge. */
+  /** {@code lock} applies only to a put, and to the check of an edge. */
   static io.raftgraph.protocol.v1.Mutation toMessage(Mutation mutation, @Nullable MergeLock lock) {
     var message = io.raftgraph.protocol.v1.Mutation.newBuilder();
     switch (mutation) {
-      case Mutation.PutVertex put ->
-          message.setPutVertex(
-              createPut(put, put.expectedVersion())
-                  .addAllProperties(Messages.toProperties(put.properties()))
-                  .setReplace(true));
+      case Mutation.PutVertex put -> {
+        PutVertex.Builder vertex =
+            createPut(put, put.expectedVersion())
+                .addAllProperties(Messages.toProperties(put.properties()))
+                .setReplace(true);
+        message.setPutVertex(lock == null ? vertex : vertex.setLock(lock));
+      }
       case Mutation.PutEdge put -> {
         PutEdge.Builder edge =
             createPut(put.id(), put.expectedVersion(), lock)
@@ -40,10 +42,12 @@ final class MutationMessages {
       case Mutation.DeleteVertex delete -> {
         DeleteVertex.Builder vertex =
             createDelete(delete, delete.expectedVersion()).setIfNoEdges(!delete.detach());
-        message.setDeleteVertex(
-            delete.unchangedEdges() == null
-                ? vertex
-                : vertex.setIfEdgesUnchanged(toMessage(delete.unchangedEdges())));
+        if (delete.unchangedEdges() != null) {
+          vertex.setIfEdgesUnchanged(toMessage(delete.unchangedEdges()));
+        } else if (delete.detach()) {
+          vertex.getIfEdgesUnchangedBuilder().setSelectsNoEdge(true);
+        }
+        message.setDeleteVertex(vertex);
       }
       case Mutation.CheckVertex check when isAbsent(check.expected()) ->
           message.setDeleteVertex(createDelete(check, 0));
@@ -69,8 +73,8 @@ final class MutationMessages {
                     .setIfExists(true)
                     .setIfMatch(Messages.toFilter(List.of(condition))));
       }
-      case Mutation.LockPattern _ ->
-          throw new IllegalArgumentException("a lock has requests of its own");
+      case Mutation.LockPattern _, Mutation.CheckSearch _ ->
+          throw new IllegalArgumentException("a lock or a search is part of other mutations");
     }
     return message.build();
   }

@@ -21,6 +21,10 @@ public final class NativeErrors {
               : new CypherException(
                   ErrorKind.WRITE_CONFLICT,
                   "Another transaction has changed a node or relationship that this one writes");
+      case FENCED ->
+          new CypherException(
+              ErrorKind.WRITE_CONFLICT,
+              "A MERGE without a key cannot commit while the upgrade is being finalized; retry, and repeat 'raftgraph admin finalize' if that has failed");
       case INVALID_ARGUMENT ->
           new CypherException(
               message.startsWith("bookmark")

@@ -23,8 +23,10 @@ import io.raftgraph.cypher.value.VertexId;
 import io.raftgraph.engine.wire.proto.ClusterSecretRequest;
 import io.raftgraph.engine.wire.proto.ClusterSecretResponse;
 import io.raftgraph.graph.mutation.CypherConditions;
+import io.raftgraph.graph.mutation.Rejection;
 import io.raftgraph.protocol.ShardRouting;
 import io.raftgraph.protocol.v1.Degree;
+import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.GetRequest;
 import io.raftgraph.protocol.v1.GetResponse;
 import io.raftgraph.protocol.v1.ScanVerticesRequest;
@@ -267,6 +269,27 @@ public final class NativeGraph implements Graph {
   }
 
   @Override
+  public boolean checksSearches() {
+    return api.getFeatureLevel() >= CypherConditions.FEATURE_LEVEL;
+  }
+
+  @Override
+  public Map<Integer, Long> takeReadIndexes() {
+    return client.takeReadIndexes();
+  }
+
+  @Override
+  public boolean isLocked(long name, Collection<EdgeId> edges, Budget budget) {
+    while (true) {
+      ErrorDetail error = LockRequests.probeLock(api, random.nextLong(), name, edges);
+      if (error == null || Rejection.LOCK_NOT_HELD.isCauseOf(error)) {
+        return error != null;
+      }
+      retries.awaitRetry(error, budget);
+    }
+  }
+
+  @Override
   public int getShard(VertexId id) {
     return ShardRouting.getShard(Messages.toMessage(id), api.getShardCount());
   }
@@ -284,7 +307,8 @@ public final class NativeGraph implements Graph {
 
   @Override
   public long[] write(List<Mutation> mutations, Budget budget) {
-    if (secret != null && secret.length == 0) {
+    boolean hasUnsaltedKeys = secret != null && secret.length == 0;
+    if (hasUnsaltedKeys) {
       secret = null;
       if (api.getFeatureLevel() >= CypherConditions.FEATURE_LEVEL) {
         throw new CypherException(
@@ -292,7 +316,9 @@ public final class NativeGraph implements Graph {
             "The upgrade was finalized during this transaction, so a concurrent MERGE derives other keys");
       }
     }
-    long[] versions = new Commit(api, random, bookmarks, retries, budget).applyMutations(mutations);
+    long[] versions =
+        new Commit(api, random, bookmarks, retries, budget, hasUnsaltedKeys)
+            .applyMutations(mutations);
     retries.markCommitted();
     return versions;
   }

@@ -18,7 +18,9 @@ import io.raftgraph.protocol.v1.ShardRead;
 import io.raftgraph.protocol.v1.TraverseRequest;
 import io.raftgraph.protocol.wire.WireReader;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +40,7 @@ final class ReadClient {
   private final Bookmarks bookmarks;
   private final RetryPolicy retries;
   private final InHalfWaits inHalves;
+  private Map<Integer, Long> readIndexesByShard = new HashMap<>();
   private long lagMs;
   private boolean isWritingStatement;
 
@@ -119,7 +122,7 @@ final class ReadClient {
         byte[] response = batchResponses.get(index);
         responses.add(response);
         responseBytes += response.length;
-        recordLag(batch.get(index), response);
+        recordShardReads(batch.get(index), response);
       }
       budget.checkAllocation(2.0 * responseBytes);
     }
@@ -159,8 +162,15 @@ final class ReadClient {
     }
   }
 
-  private void recordLag(MessageLite request, byte[] response) {
-    if (!readsFollowers()
+  /** See {@link io.raftgraph.cypher.graph.Graph#takeReadIndexes}. */
+  Map<Integer, Long> takeReadIndexes() {
+    Map<Integer, Long> result = readIndexesByShard;
+    readIndexesByShard = new HashMap<>();
+    return result;
+  }
+
+  private void recordShardReads(MessageLite request, byte[] response) {
+    if (!(readsFollowers() || isWritingStatement)
         || request instanceof GetSchemaRequest
         || request instanceof ClusterSecretRequest) {
       return;
@@ -170,8 +180,12 @@ final class ReadClient {
       int tag = input.readVarint32();
       // The responses of all reads of the graph have this field number.
       if (WireFormat.getTagFieldNumber(tag) == GetResponse.SHARDS_FIELD_NUMBER) {
-        long shardLagMs = input.readMessage(ShardRead.parser()).getLagMs();
-        lagMs = Math.max(lagMs, shardLagMs < 0 ? Long.MAX_VALUE : shardLagMs);
+        ShardRead read = input.readMessage(ShardRead.parser());
+        if (isWritingStatement) {
+          readIndexesByShard.merge(read.getShard(), read.getAppliedIndex(), Math::min);
+        } else {
+          lagMs = Math.max(lagMs, read.getLagMs() < 0 ? Long.MAX_VALUE : read.getLagMs());
+        }
       } else {
         input.skipField(tag);
       }

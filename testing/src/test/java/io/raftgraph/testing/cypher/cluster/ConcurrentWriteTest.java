@@ -260,22 +260,6 @@ class ConcurrentWriteTest {
     checkInterleavings(merge + " SET e.kind = 2", text, List.of(text, deletion), countQuery);
   }
 
-  /**
-   * An expected failure: the key that the first merge has chosen is taken, passed over and freed
-   * again before its commit, and an absent element has no version that would show this.
-   */
-  @Test
-  void keyThatIsTakenAndFreedDuringAMergeCausesASecondNode() {
-    Transaction first = database.begin(false);
-    database.query(first, "MERGE (:n {email: 'a'})");
-    database.run("MERGE (n:n {email: 'a'}) SET n.email = 'b'");
-    database.run("MERGE (:n {email: 'a'})");
-    database.run("MATCH (n:n {email: 'b'}) DELETE n");
-    first.commit(TestDatabase.createBudget());
-
-    assertThat(store.getAllVertices()).hasSize(2);
-  }
-
   @ParameterizedTest
   @ValueSource(
       strings = {

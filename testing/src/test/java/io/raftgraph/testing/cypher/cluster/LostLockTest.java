@@ -2,13 +2,17 @@ package io.raftgraph.testing.cypher.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.MessageLite;
 import io.raftgraph.cypher.budget.Limits;
 import io.raftgraph.cypher.error.ErrorKind;
 import io.raftgraph.protocol.v1.MergeLock;
 import io.raftgraph.protocol.v1.WriteRequest;
+import io.raftgraph.protocol.v1.WriteResponse;
 import io.raftgraph.testing.cypher.fake.ClusterStore;
 import io.raftgraph.testing.cypher.fake.TestDatabase;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AutoClose;
@@ -25,6 +29,7 @@ class LostLockTest {
 
   private final TestDatabase database = new TestDatabase(store, true, true);
   private final AtomicBoolean hasRunAction = new AtomicBoolean();
+  private final List<MessageLite> lockedPuts = new ArrayList<>();
 
   @BeforeEach
   void createGraph() {
@@ -70,6 +75,47 @@ class LostLockTest {
     assertThat(database.queryText("MATCH ()-[e:g]->() RETURN count(e)")).isEqualTo("[[1]]");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void overtakenCommitDeletesItsPartOfThePath(int appliedEdgeCount) {
+    String pattern = "(a)-[:f]->(:m {x: 1})<-[:f]-(b)";
+    runBeforeLockedPut(
+        0,
+        () -> {
+          // The commit's own request is then a duplicate.
+          lockedPuts.stream()
+              .limit(appliedEdgeCount)
+              .forEach(put -> store.cluster.call(put, WriteResponse.parser()));
+          store.cluster.runFor(Duration.ofSeconds(6));
+          database.run(PAIR + "MERGE " + pattern);
+        });
+
+    assertThat(TestDatabase.catchError(() -> runStatement("MERGE " + pattern)))
+        .hasMessageContaining("has sent deletes for " + (1 + appliedEdgeCount));
+
+    assertThat(database.queryText("MATCH (m:m) RETURN count(m)")).isEqualTo("[[1]]");
+    assertThat(database.queryText(PAIR + "MATCH " + pattern + " RETURN count(*)"))
+        .isEqualTo("[[1]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SET m.y = 1", "CREATE (m)-[:g]->(:o)"})
+  void overtakenCommitKeepsANodeThatAnotherHasWritten(String update) {
+    String merge = "MERGE (a)-[:f]->(:m {x: 1})<-[:f]-(b)";
+    runBeforeLockedPut(
+        0,
+        () -> {
+          database.run("MERGE (m:m {x: 1}) " + update);
+          store.cluster.runFor(Duration.ofSeconds(6));
+          database.run(PAIR + merge);
+        });
+
+    assertThat(TestDatabase.catchError(() -> runStatement(merge)).getKind())
+        .isEqualTo(ErrorKind.PARTIALLY_APPLIED);
+
+    assertThat(database.queryText("MATCH (m:m) RETURN count(m)")).isEqualTo("[[2]]");
+  }
+
   private void runStatement(String clauses) {
     Limits limits = new Limits(Duration.ofMinutes(1), 32L << 20, 10_000, 10_000);
     database.run(database.compile(PAIR + clauses), Map.of(), TestDatabase.createBudget(limits));
@@ -97,6 +143,7 @@ class LostLockTest {
                           mutation.getPutEdge().getLock().getAction() == MergeLock.Action.RELEASE)
               && remainingCount[0]-- == 0) {
             hasRunAction.set(true);
+            lockedPuts.addAll(requests);
             action.run();
           }
         });

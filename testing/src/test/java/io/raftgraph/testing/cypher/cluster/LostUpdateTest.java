@@ -14,6 +14,7 @@ import io.raftgraph.protocol.v1.TraverseRequest;
 import io.raftgraph.protocol.v1.WriteRequest;
 import io.raftgraph.testing.cypher.fake.ClusterStore;
 import io.raftgraph.testing.cypher.fake.TestDatabase;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
@@ -197,6 +198,34 @@ class LostUpdateTest {
         .isEqualTo(ErrorKind.NOT_ATOMIC);
     atomic.run(match + "DETACH DELETE b, e");
     assertThat(store.getAllEdges()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"MATCH (b:n {key: 'b'})", "MATCH (b:n {key: 'b'})<--()"})
+  void detachDeleteRemovesAnInEdgeThatIsUpdatedMeanwhile(String match) {
+    for (int delayUs = 0; delayUs < 6000; delayUs += 100) {
+      Duration delay = Duration.ofNanos(1000L * delayUs);
+      resetGraph();
+      store.cluster.runConcurrently(
+          List.of(
+              () -> runUntilCommitted(match + " DETACH DELETE b"),
+              () -> {
+                store.cluster.runFor(delay);
+                runUntilCommitted("MATCH (:n {key: 'a'})-[e]->() SET e.x = 1");
+              }));
+
+      assertThat(store.getAllEdges()).isEmpty();
+      assertThat(store.getAllVertices()).hasSize(1);
+    }
+  }
+
+  private void runUntilCommitted(String text) {
+    try {
+      database.run(text);
+    } catch (CypherException e) {
+      assertThat(e.getKind()).isEqualTo(ErrorKind.WRITE_CONFLICT);
+      database.run(text);
+    }
   }
 
   @Test

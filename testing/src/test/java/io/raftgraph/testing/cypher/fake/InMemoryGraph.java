@@ -269,6 +269,13 @@ public final class InMemoryGraph implements Graph, TestStore {
       case Mutation.CheckEdge check -> checkState(newEdges.get(check.id()), check.expected());
       case Mutation.LockPattern lock ->
           lock.checks().forEach(check -> checkState(newEdges.get(check.id()), check.expected()));
+      case Mutation.CheckSearch search ->
+          search
+              .nextKeys()
+              .forEach(
+                  (id, key) ->
+                      checkVersion(
+                          newEdges.get(new EdgeId(id.source(), id.label(), id.target(), key)), 0));
       case Mutation.DeleteEdge delete ->
           checkVersion(newEdges.remove(delete.id()), delete.expectedVersion());
       case Mutation.PutEdge put -> {
