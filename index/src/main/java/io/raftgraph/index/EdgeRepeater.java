@@ -4,6 +4,7 @@ import static io.raftgraph.protocol.compact.CompactFormat.ELEMENT_IN_EDGE;
 import static io.raftgraph.protocol.compact.CompactFormat.ELEMENT_OUT_EDGE;
 
 import com.google.protobuf.CodedOutputStream;
+import io.raftgraph.graph.store.Varints;
 import io.raftgraph.index.dictionary.DictionaryCursor;
 import io.raftgraph.index.result.CompactWriter;
 import io.raftgraph.index.result.PackedKeys;
@@ -106,10 +107,10 @@ final class EdgeRepeater {
     if (field.keyLength > 0) {
       PackedKeys.writeRecordKey(edge.getEntryArray(), 0, record);
     }
-    record.writeVarint(CodedOutputStream.encodeZigZag64(edge.timestampMs() - previousTimestampMs));
+    Varints.writeLong(record, CodedOutputStream.encodeZigZag64(edge.timestampMs() - previousTimestampMs));
     previousTimestampMs = edge.timestampMs();
     edge.writeSelectedValues(record);
-    record.writeVarint(field.version);
+    Varints.writeLong(record, field.version);
     output.endRecord(field.fieldBytes);
   }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.CodedOutputStream;
 import io.raftgraph.engine.index.IndexCoverage;
 import io.raftgraph.engine.query.execution.ShardReadReport;
+import io.raftgraph.graph.store.Varints;
 import io.raftgraph.index.IndexReader;
 import io.raftgraph.index.result.CompactWriter;
 import io.raftgraph.protocol.compact.CompactFormat;
@@ -155,7 +156,7 @@ final class ShardCoverage {
     WireWriter record = response.beginRecord();
     int fieldBytes = 2;
     for (int index = 0; index < fieldCount; index++) {
-      record.writeVarint(CodedOutputStream.encodeZigZag64(fields[index] - previousFields[index]));
+      Varints.writeLong(record, CodedOutputStream.encodeZigZag64(fields[index] - previousFields[index]));
       previousFields[index] = fields[index];
       fieldBytes += 1 + CodedOutputStream.computeUInt64SizeNoTag(fields[index]);
     }
