@@ -107,7 +107,8 @@ final class EdgeRepeater {
     if (field.keyLength > 0) {
       PackedKeys.writeRecordKey(edge.getEntryArray(), 0, record);
     }
-    Varints.writeLong(record, CodedOutputStream.encodeZigZag64(edge.timestampMs() - previousTimestampMs));
+    Varints.writeLong(
+        record, CodedOutputStream.encodeZigZag64(edge.timestampMs() - previousTimestampMs));
     previousTimestampMs = edge.timestampMs();
     edge.writeSelectedValues(record);
     Varints.writeLong(record, field.version);

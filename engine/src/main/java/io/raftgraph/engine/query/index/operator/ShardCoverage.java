@@ -156,7 +156,8 @@ final class ShardCoverage {
     WireWriter record = response.beginRecord();
     int fieldBytes = 2;
     for (int index = 0; index < fieldCount; index++) {
-      Varints.writeLong(record, CodedOutputStream.encodeZigZag64(fields[index] - previousFields[index]));
+      Varints.writeLong(
+          record, CodedOutputStream.encodeZigZag64(fields[index] - previousFields[index]));
       previousFields[index] = fields[index];
       fieldBytes += 1 + CodedOutputStream.computeUInt64SizeNoTag(fields[index]);
     }
