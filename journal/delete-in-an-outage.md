@@ -18,3 +18,11 @@ Keeping the edge loses no data and contradicts no response, so it stays. An eras
 `ErasureCoverageTest.plainDeleteCoversAnUnacknowledgedEdgeOfAnUnreachableShard` is an expected failure.
 
 A second reader (model) found that this argument covers only writes that commit at the source first. A write that first commits an intent at its target appears exact and available, for one more commit per edge. That design was not built.
+
+That commit cannot overlap the source's. If S saves the edge without waiting for a message from T, the cut drops the intent too, and the two executions are again the same for every node.
+So it adds a round to every edge write between shards. These variants without a round were also only reasoned about:
+
+| Variant | Why it fails |
+|---|---|
+| S holds a lease from T, and the delete waits until it has expired | A suspension of S stops the lease's clock, and the tombstone then removes a later write |
+| The tombstone removes the edges with an earlier commit time | The same, for any clock of S that is behind |

@@ -39,6 +39,7 @@ To be safe it would have to refuse writes whenever it has not reached the archiv
 `RestoreRunTest.primaryRefusesWritesAfterAPromotion` is the expected failure for the rest.
 
 A second reader's verdict: this argument holds only if the primary must keep serving without the archive. Otherwise a lease would fix it, so it is a trade-off and no proof that a fix is impossible.
+The condition is P5: a shard with a majority continues. A lease would also not stop a primary that was suspended with its clocks. None was built.
 Also, the promotion's check is skipped with `--until`.
 
 ## An outdated copy

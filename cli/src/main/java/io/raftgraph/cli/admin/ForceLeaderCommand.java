@@ -9,7 +9,13 @@ import io.raftgraph.protocol.v1.LostGroup;
 import io.raftgraph.protocol.v1.RecoveryPlan;
 import io.raftgraph.protocol.v1.StatusResponse;
 import io.raftgraph.protocol.v1.StorageServiceGrpc;
+import java.io.PrintWriter;
 import java.time.Duration;
+import io.raftgraph.bulk.policy.SchemaChanges;
+import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.v1.ApplySchemaRequest;
+import io.raftgraph.protocol.v1.GetSchemaResponse;
+import io.raftgraph.protocol.v1.Schema;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -71,6 +77,35 @@ public final class ForceLeaderCommand implements Callable<Integer> {
     }
   }
 
+  /** A survivor may have missed the deletes that let the stored data satisfy the schema. */
+  private void rescanSchema(RaftGraphClient client) {
+    PrintWriter errorOutput = output.getErrorWriter();
+    try {
+      GetSchemaResponse current = client.getSchema();
+      // A pending change scans the rebuilt shards itself, and another apply would cancel it.
+      if (current.hasPendingSchema() || current.getSchema().equals(Schema.getDefaultInstance())) {
+        return;
+      }
+      errorOutput.println("The cluster serves. Checking the stored data against the schema...");
+      errorOutput.flush();
+      SchemaChanges.sendSchema(
+          client,
+          ApplySchemaRequest.newBuilder()
+              .setSchema(current.getSchema())
+              .setExpectedVersion(current.getVersion())
+              .setRescan(true)
+              .build(),
+          errorOutput);
+      errorOutput.println("The data satisfies the schema.");
+    } catch (RaftGraphException e) {
+      errorOutput.println(
+          e.getDetail().getSchemaViolationsCount() > 0
+              ? "warning: the rebuild has brought back elements that violate the schema, such as those above. Delete or correct them, and run `raftgraph schema apply --rescan FILE`."
+              : "warning: the check has ended with %s. Run `raftgraph schema apply --rescan FILE`."
+                  .formatted(e.getCode()));
+    }
+  }
+
   private int awaitLeaders(RaftGraphClient client, RecoveryPlan plan) throws InterruptedException {
     long startNs = System.nanoTime();
     while (true) {
@@ -91,6 +126,10 @@ public final class ForceLeaderCommand implements Callable<Integer> {
         output
             .getErrorWriter()
             .printf("All lost groups have leaders after %.1f s.%n", elapsed.toMillis() / 1e3);
+        if (plan.getLostGroupsList().stream()
+            .anyMatch(group -> group.getShard() < status.getShardsCount())) {
+          rescanSchema(client);
+        }
         return 0;
       }
       if (elapsed.compareTo(waitTimeout) >= 0) {

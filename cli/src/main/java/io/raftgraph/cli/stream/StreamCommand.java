@@ -65,7 +65,7 @@ public final class StreamCommand implements Callable<Integer> {
   @Option(
       names = "--update-filter",
       description =
-          "Continue from a --token or --resume-file that has other --operations or --labels.")
+          "Continue from a --resume-token or --resume-file that has other --operations or --labels.")
   boolean updatesFilter;
 
   @Option(
@@ -187,7 +187,7 @@ public final class StreamCommand implements Callable<Integer> {
       throw output.createUsageError("--group needs a name, and cannot be combined with --shard");
     }
     if (updatesFilter && resumePath == null && token == null) {
-      throw output.createUsageError("--update-filter requires --resume-file or --token");
+      throw output.createUsageError("--update-filter requires --resume-file or --resume-token");
     }
     if (command != null && (command.isBlank() || acknowledgesOnRead)) {
       throw output.createUsageError(

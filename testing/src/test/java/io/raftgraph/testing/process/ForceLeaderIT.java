@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.raftgraph.client.Elements;
 import io.raftgraph.client.Mutations;
 import io.raftgraph.client.RaftGraphClient;
@@ -75,6 +76,41 @@ class ForceLeaderIT {
           .contains("after");
       assertThatThrownBy(() -> client.get(followerRead.setBookmark(earlierBookmark).build()))
           .hasMessageContaining("force-leader");
+    }
+  }
+
+  @Test
+  void commandListsTheReturnedElementsThatViolateTheSchema() {
+    try (TestCluster cluster =
+        TestCluster.start(directory, options -> options.setNodeCount(4).setShardCount(1))) {
+      RaftGraphClient client = cluster.getClient();
+      List<Integer> replicaNodes = client.getTopology().getReplicas(0);
+      int survivor = replicaNodes.getLast();
+      putBalance(client, "text");
+      cluster.runCommand("verify").requireSuccess();
+      cluster.killNodes(survivor);
+      client.write(Mutations.deleteVertex(ACCOUNT));
+      String schema =
+          "{\"schema\":{\"vertices\":{\"account\":{\"properties\":{\"balance\":\"integer\"}}}}}";
+      int otherNode = 1 + 2 + 3 + 4 - replicaNodes.stream().mapToInt(id -> id).sum();
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .until(() -> cluster.sendPost(otherNode, "/v1/apply_schema", schema).statusCode() == 200);
+      // The metadata group may be lost too. A node that has a later map has cached the schema.
+      JsonNode oldMap = readClusterMap(cluster, otherNode);
+      cluster
+          .runCommand("admin", "transfer-leader", "--shard=0", "--node=" + replicaNodes.get(1))
+          .requireSuccess();
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .until(() -> !readClusterMap(cluster, otherNode).equals(oldMap));
+      cluster.killNodes(replicaNodes.get(0), replicaNodes.get(1));
+      cluster.startNodes(survivor);
+
+      CommandResult result = cluster.runCommand("admin", "force-leader", "--accept-data-loss");
+
+      assertThat(result.requireSuccess().errorOutput())
+          .contains("property 'balance'", "violate the schema");
     }
   }
 
@@ -159,6 +195,10 @@ class ForceLeaderIT {
             .withMessageContaining("TOKEN_HISTORY_MISMATCH");
       }
     }
+  }
+
+  private static JsonNode readClusterMap(TestCluster cluster, int nodeId) {
+    return cluster.sendPost(nodeId, "/v1/get_routing", "{}").parseJson().required("cluster_map");
   }
 
   private static String putBalance(RaftGraphClient client, String balance) {
