@@ -36,8 +36,8 @@ Measuring a notice's round trip would have fixed only late notices, and not two 
 ## Writes that only the lost replicas had
 
 A survivor that has missed a write of a vertex has the state of an execution without that write, and so have the intact shards. No rebuild can restore it, be it a put, a delete or one part of a request.
-Two kinds of evidence do exist, and neither is used. An audit log may record a lost erasure, but it is not replicated, and lacks one that a lost node received.
-A rescan can find elements that violate the schema, but cannot tell which write is missing.
+Two kinds of evidence do exist. An audit log may record a lost erasure, but it is not replicated, and lacks one that a lost node received. No replay was built.
+A rescan finds elements that violate the schema, so `admin force-leader` ends with one, and lists them (`ForceLeaderIT`). It changes none, because it cannot tell a lost delete from a lost correction.
 A mirror in the unconfirmed tail cannot be sent, because its target may hold another one with the same version.
 
 ## A second reading of earlier proofs
@@ -53,7 +53,7 @@ A mirror in the unconfirmed tail cannot be sent, because its target may hold ano
 | A confirmed disk that was restored | Holds: the operator's statement is the only input that differs from a reboot |
 
 A [rewind](bugs/foreign-version-blocks-mirrors.md) after such an undetected restore can still repeat in-half changes. Skipping mirrors by version cannot help, because both histories use the same versions.
-It needs a term per link, which was not built. `MirrorRewindTest` shows the missing in halves as an expected failure.
+It needs a term per link, which was not built.
 
 ## Leads
 

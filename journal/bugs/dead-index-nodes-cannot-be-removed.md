@@ -1,7 +1,8 @@
-# With tokens, dead nodes cannot be removed once they are half of all nodes (open)
+# With tokens, dead nodes could not be removed once they were half of all nodes
 
-- Found by: the tester of the rule for [membership changes and credentials](../credential-witness.md) (model).
-- Shows as: With three data nodes and three dead index nodes, `admin remove-node` gets `UNAVAILABLE`.
-- Cause: A change of the node set needs a majority that has the last membership change. The drain that `remove-node` sends first counts as one, although it keeps the node set.
-- Untried: Track only the changes of the node set.
-- Test: None yet.
+- Found by: independent tester (model). No release had it.
+- Showed as: With one data node and one dead index node, `admin remove-node` got `UNAVAILABLE`, although every group had all its replicas.
+- Cause: A removal waits until a majority has [confirmed the last membership change](outdated-map-confirms-revoked-token.md). The drain before it counted as such a change, and a node forgot each confirmation at its restart.
+- Fix: Only the set of nodes needs the confirmation, and the metadata group records it.
+- Test: `RevocationPartitionTest.deadNodeIsRemovedWhileMostNodesAreDown`.
+- Cost: A second change is still refused if most of the remaining nodes are down.

@@ -17,6 +17,7 @@ final class FinalEntries {
   private static final List<String> REMOVED_KEY_PREFIXES =
       List.of(
           SystemKeys.CLUSTER_MAP,
+          SystemKeys.CONFIRMED_NODES,
           SystemKeys.CREDENTIAL_PREFIX,
           SystemKeys.DEFERRED_BYTES_PREFIX,
           SystemKeys.GROUP_POSITION_PREFIX,
@@ -27,7 +28,8 @@ final class FinalEntries {
           SystemKeys.LOG_PIN_PREFIX,
           SystemKeys.PENDING_BYTES_PREFIX,
           SystemKeys.PLACEMENT,
-          SystemKeys.SNAPSHOT_PIN_PREFIX);
+          SystemKeys.SNAPSHOT_PIN_PREFIX,
+          SystemKeys.UNVERIFIED_LINK_PREFIX);
 
   private FinalEntries() {}
 

@@ -30,7 +30,8 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>The target would skip or refuse new mirrors if its last one is from another history of this
  * shard. So the channel asks for that version before its first batch if the shard has one replica,
- * whose disk may be restored, and after a refusal.
+ * whose disk may be restored, and after a refusal. While the target does not answer, {@link
+ * UnverifiedLinks} keeps what was sent known across a restart.
  */
 final class MirrorChannel {
   private static final int MAX_BATCHES_IN_FLIGHT = 16;
@@ -60,6 +61,12 @@ final class MirrorChannel {
   private boolean needsReceivedVersion;
   private boolean isQueryPending;
 
+  /** Whether the shard has one replica, and the target has answered no query in this term. */
+  private boolean isUnverified;
+
+  /** Whether the link's bound in {@link UnverifiedLinks} remains until the target has rewound. */
+  private boolean hasBound;
+
   /** No earlier leader of this history has sent the target a higher version. */
   private final long inheritedVersion;
 
@@ -77,6 +84,7 @@ final class MirrorChannel {
     unsavedDeletes = new UnsavedDeletes(link);
     this.inheritedVersion = inheritedVersion;
     needsReceivedVersion = loop.getTopology().getClusterMap().getReplicaCount() == 1;
+    isUnverified = needsReceivedVersion;
   }
 
   long getBacklogBytes() {
@@ -126,6 +134,12 @@ final class MirrorChannel {
       List<Wait> expired = waits.stream().filter(this::isExpired).toList();
       waits.removeIf(this::isExpired);
       expired.forEach(wait -> wait.barrier.abort());
+    }
+    if (isUnverified && link.getTailVersion() > inheritedVersion) {
+      UnverifiedLinks.recordBound(replica, targetShard, inheritedVersion);
+    } else if (hasBound && foreignVersion == 0) {
+      hasBound = false;
+      UnverifiedLinks.deleteBound(replica, targetShard);
     }
     if (acknowledged.version() > link.getTrimmedVersion()) {
       replica
@@ -178,10 +192,27 @@ final class MirrorChannel {
   }
 
   private void finishQuery(long receivedVersion) {
+    isUnverified = false;
+    long bound = UnverifiedLinks.getBound(replica, targetShard);
+    long maxSentVersion = Math.max(Math.min(inheritedVersion, bound), link.getMaxSentVersion());
+    foreignVersion = receivedVersion > maxSentVersion ? receivedVersion : 0;
+    hasBound = bound != Long.MAX_VALUE && foreignVersion != 0;
+    if (bound == Long.MAX_VALUE || hasBound) {
+      resumeSending();
+      return;
+    }
+    // The next process would otherwise take the mirrors that are sent now for foreign ones.
+    Runnable deleteBound =
+        () -> {
+          UnverifiedLinks.deleteBound(replica, targetShard);
+          replica.awaitCommit(Waiter.of(this::resumeSending, this::retryQuery));
+        };
+    replica.awaitWritable(Waiter.of(deleteBound, this::retryQuery));
+  }
+
+  private void resumeSending() {
     isQueryPending = false;
     needsReceivedVersion = false;
-    long maxSentVersion = Math.max(inheritedVersion, link.getMaxSentVersion());
-    foreignVersion = receivedVersion > maxSentVersion ? receivedVersion : 0;
     sender.scheduleSend(targetShard);
   }
 

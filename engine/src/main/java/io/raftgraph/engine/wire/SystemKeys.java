@@ -117,6 +117,10 @@ public final class SystemKeys {
           "LogPins",
           fields("index:long expiryMs:long formatVersion:byte holdStartMs:long"));
 
+  /** Ends with a target shard. Holds the highest version that may have been sent to it. */
+  public static final String UNVERIFIED_LINK_PREFIX =
+      define("mirror/unverified/", 2, "UnverifiedLinks", fields("planId:long maxSentVersion:long"));
+
   // Of the metadata group
 
   /** Holds the cluster map once it differs from the one that the cluster was created with. */
@@ -130,6 +134,10 @@ public final class SystemKeys {
    */
   public static final String LAST_MEMBERSHIP_CHANGE =
       define("membership-change", 1, "MembershipController", EMPTY);
+
+  /** The last set of nodes whose majority has confirmed its credentials and its membership. */
+  public static final String CONFIRMED_NODES =
+      define("confirmed-nodes", 2, "CredentialConfirmation", fields("planId:long [nodeId:varint]"));
 
   public static final String SCHEMA_STATE =
       define("schema/state", 1, "SchemaState", encodedBy("SchemaState"));

@@ -14,6 +14,9 @@ import io.raftgraph.graph.state.SystemValue;
 import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.protocol.v1.Credential;
 import io.raftgraph.protocol.v1.NodeInfo;
+import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.protocol.wire.WireWriter;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -21,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Renews a node's {@link CredentialLease} when a majority of all nodes, or the metadata group, has
@@ -32,7 +36,8 @@ import java.util.concurrent.atomic.AtomicInteger;
  *
  * <p>Majorities of two maps intersect only if the maps differ in at most one node. So the digest
  * also covers the last membership change, and a node is added or removed only once a majority has
- * confirmed that change. No majority of an older map can then have one digest.
+ * confirmed the present set of nodes. No majority of an older map can then have one digest. The
+ * metadata group records that confirmation, so it outlasts the majority and every restart.
  */
 final class CredentialConfirmation {
   private static final int MEMBERSHIP_DIGEST_FEATURE_LEVEL = 2;
@@ -57,8 +62,8 @@ final class CredentialConfirmation {
   private long majorityDigest;
   private long lastPollNs;
   private boolean isReadingMetadata;
+  private boolean isRecordingNodes;
   private volatile List<Credential> majorityCredentials = List.of();
-  private volatile long majorityMembershipVersion = -1;
 
   CredentialConfirmation(
       EngineLoop loop,
@@ -100,10 +105,42 @@ final class CredentialConfirmation {
 
   /** See {@link MetadataStore#allowsNodeSetChange}. Runs on the loop that owns {@code cache}. */
   boolean allowsNodeSetChange(MetadataStore cache, long membershipVersion) {
-    return !authenticator.isEnabled()
-        || majorityMembershipVersion == membershipVersion
-        || cache.getClusterMap().getFeatureLevel() < MEMBERSHIP_DIGEST_FEATURE_LEVEL
-        || hasLostMajority(cache.getClusterMap());
+    ClusterMap map = cache.getClusterMap();
+    if (!authenticator.isEnabled() || map.getFeatureLevel() < MEMBERSHIP_DIGEST_FEATURE_LEVEL) {
+      return true;
+    }
+    if (getMembershipVersion(cache) != membershipVersion) {
+      return false;
+    }
+    SystemValue confirmed = cache.get(SystemKeys.CONFIRMED_NODES);
+    if (confirmed == null
+        || new WireReader(confirmed.bytes()).readLong() != RecoveryPlans.getPlanId(map)) {
+      return hasLostMajority(map);
+    }
+    return Arrays.equals(confirmed.bytes(), encodeNodes(map));
+  }
+
+  private static byte[] encodeNodes(ClusterMap map) {
+    WireWriter output = new WireWriter().writeLong(RecoveryPlans.getPlanId(map));
+    map.getNodesList().stream().mapToInt(NodeInfo::getId).sorted().forEach(output::writeVarint);
+    return output.toByteArray();
+  }
+
+  /** {@code previous} is the record that was cached with {@code map}, so no late call succeeds. */
+  private void recordConfirmedNodes(ClusterMap map, @Nullable SystemValue previous) {
+    byte[] nodes = encodeNodes(map);
+    if (!isRecordingNodes
+        && map.getFeatureLevel() >= MEMBERSHIP_DIGEST_FEATURE_LEVEL
+        && (previous == null || !Arrays.equals(previous.bytes(), nodes))) {
+      isRecordingNodes = true;
+      metadata.compareAndSet(
+          SystemKeys.CONFIRMED_NODES,
+          previous == null ? 0 : previous.version(),
+          nodes,
+          () -> isRecordingNodes = false,
+          // The next poll repeats the attempt.
+          _ -> isRecordingNodes = false);
+    }
   }
 
   /** Returns whether force-leader has kept no majority, so that the others may never answer. */
@@ -168,8 +205,9 @@ final class CredentialConfirmation {
   private void pollNodes(long startNs) {
     long polledDigest = digest;
     List<Credential> credentials = authenticator.getCredentials();
-    long membershipVersion = getMembershipVersion(metadata);
-    List<NodeInfo> nodes = metadata.getClusterMap().getNodesList();
+    ClusterMap map = metadata.getClusterMap();
+    SystemValue confirmedNodes = metadata.get(SystemKeys.CONFIRMED_NODES);
+    List<NodeInfo> nodes = map.getNodesList();
     AtomicInteger matchCount = new AtomicInteger();
     for (NodeInfo node : nodes) {
       loop.getCalls()
@@ -189,7 +227,7 @@ final class CredentialConfirmation {
                       renewLease(startNs);
                       majorityDigest = polledDigest;
                       majorityCredentials = credentials;
-                      majorityMembershipVersion = membershipVersion;
+                      recordConfirmedNodes(map, confirmedNodes);
                     }
                   },
                   _ -> {}));

@@ -48,22 +48,36 @@ class MirrorRewindTest {
   }
 
   @Test
-  @ExpectedFailure(
-      "a restored sole replica that restarts before it reaches its target does not rewind it")
+  void soleReplicaThatRestartsInAndAfterAnOutageOfItsTargetRepeatsNoMirror() {
+    try (BlockingCluster cluster = new BlockingCluster(1, 1, Map.of())) {
+      int nodeId = cluster.findLeader(0).orElseThrow();
+      int targetShard = findRemoteShard(cluster);
+      cluster.write(createPuts(targetShard, "old", 2));
+      cluster.runFor(Duration.ofSeconds(2));
+      cluster.isolateNode(nodeId);
+      cluster.crashNode(nodeId, Duration.ZERO);
+      cluster.runFor(Duration.ofSeconds(5));
+      sendNewEdges(cluster, nodeId, targetShard);
+      cluster.crashNode(nodeId, Duration.ZERO);
+      cluster.runFor(Duration.ofSeconds(2));
+      cluster.healNetwork();
+      cluster.runUntil(() -> countHalves(cluster, targetShard, EdgeDirection.IN) == 7);
+      cluster.crashNode(nodeId, Duration.ZERO);
+      cluster.runFor(Duration.ofSeconds(5));
+      cluster.write(createPuts(targetShard, "later", 1));
+
+      assertThat(listInHalfKeys(cluster, targetShard)).doesNotHaveDuplicates().hasSize(8);
+    }
+  }
+
+  @Test
   void edgeOfARestoredSoleReplicaGetsItsInHalfAfterAnotherRestart() {
     try (BlockingCluster cluster = new BlockingCluster(1, 1, Map.of())) {
       int nodeId = cluster.findLeader(0).orElseThrow();
       int targetShard = loseEdgesByRestore(cluster);
       cluster.isolateNode(nodeId);
       cluster.confirmDisk(nodeId);
-      cluster.send(
-          nodeId,
-          WriteRequest.newBuilder()
-              .addAllMutations(createPuts(targetShard, "new", 5))
-              .setRequestId("after the restore")
-              .setRequestIdIsUnique(true)
-              .build());
-      cluster.runFor(Duration.ofSeconds(5));
+      sendNewEdges(cluster, nodeId, targetShard);
       cluster.crashNode(nodeId, Duration.ZERO);
       cluster.runFor(Duration.ofSeconds(2));
       cluster.healNetwork();
@@ -71,6 +85,17 @@ class MirrorRewindTest {
 
       assertThat(listInHalfKeys(cluster, targetShard)).contains("new0", "new4");
     }
+  }
+
+  private static void sendNewEdges(BlockingCluster cluster, int nodeId, int targetShard) {
+    cluster.send(
+        nodeId,
+        WriteRequest.newBuilder()
+            .addAllMutations(createPuts(targetShard, "new", 5))
+            .setRequestId("in the outage")
+            .setRequestIdIsUnique(true)
+            .build());
+    cluster.runFor(Duration.ofSeconds(5));
   }
 
   @Test

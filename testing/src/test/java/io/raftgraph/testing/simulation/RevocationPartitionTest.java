@@ -236,7 +236,6 @@ class RevocationPartitionTest {
   }
 
   @Test
-  @ExpectedFailure("after force-leader on a minority, membership changes wait for no majority")
   void outdatedMapAfterForceLeaderDoesNotConfirmARevokedToken() {
     forceLeaderOnThreeNodes(40 * SECOND_NS);
     scheduler.runFor(40 * SECOND_NS);
@@ -247,11 +246,35 @@ class RevocationPartitionTest {
         cluster.getMachines().stream().filter(other -> !members.contains(other.nodeId)).toList();
     var request = CreateCredentialRequest.newBuilder().setName(NAME).addRoles(AccessRole.ROLE_READ);
     sendRequest(request.build()).join();
-    addNode(otherMachines).join();
-    addNode(otherMachines).join();
-    revokeToken().join();
+    assertThat(addNode(otherMachines)).isCompleted();
+    assertThat(addNode(otherMachines).exceptionNow())
+        .hasMessageStartingWith("UNAVAILABLE: a majority of the nodes has not confirmed");
+
+    assertThat(revokeToken()).isCompletedExceptionally();
+    partitionMachines(otherMachines.subList(1, 4));
+    assertThat(revokeToken()).isCompleted();
 
     assertFourOtherNodesRefuseToken();
+  }
+
+  @Test
+  void deadNodeIsRemovedWhileMostNodesAreDown() {
+    partitionMachines(List.of());
+    otherMachines.forEach(machine -> cluster.crashNode(machine, 1000 * SECOND_NS));
+    cluster.crashNode(metadataMachine, 0);
+    scheduler.runFor(10 * SECOND_NS);
+    List<Integer> replicaNodes = cluster.findNewestTopology().orElseThrow().getReplicaNodes(0);
+    int nodeId =
+        otherMachines.stream()
+            .map(machine -> machine.nodeId)
+            .filter(id -> !replicaNodes.contains(id))
+            .findFirst()
+            .orElseThrow();
+
+    assertThat(sendRequest(MembershipChange.newBuilder().setDrainNode(nodeId).build()))
+        .isCompleted();
+    assertThat(sendRequest(MembershipChange.newBuilder().setRemoveNode(nodeId).build()))
+        .isCompleted();
   }
 
   /** The other four nodes return with empty disks after {@code downtimeNs}. */
