@@ -21,8 +21,9 @@ def query_column(database_file, sql):
 
 
 def is_expired(client, shard, token):
+    options = {"shards": [shard], "tokens": {shard: token}, "update_filter": True}
     try:
-        list(client.start_consumer(shards=[shard], tokens={shard: token}, follow=False))
+        list(client.start_consumer(follow=False, **options))
     except RaftGraphError as error:
         return error.code == "TOKEN_EXPIRED" and error.detail["earliest_token"]
     return False

@@ -1,21 +1,21 @@
 package io.raftgraph.cli.admin;
 
+import io.raftgraph.bulk.policy.SchemaChanges;
 import io.raftgraph.cli.common.ClientOptions;
 import io.raftgraph.cli.common.OutputOptions;
 import io.raftgraph.client.RaftGraphClient;
+import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.v1.ApplySchemaRequest;
 import io.raftgraph.protocol.v1.ForceLeaderRequest;
 import io.raftgraph.protocol.v1.ForceLeaderResponse;
+import io.raftgraph.protocol.v1.GetSchemaResponse;
 import io.raftgraph.protocol.v1.LostGroup;
 import io.raftgraph.protocol.v1.RecoveryPlan;
+import io.raftgraph.protocol.v1.Schema;
 import io.raftgraph.protocol.v1.StatusResponse;
 import io.raftgraph.protocol.v1.StorageServiceGrpc;
 import java.io.PrintWriter;
 import java.time.Duration;
-import io.raftgraph.bulk.policy.SchemaChanges;
-import io.raftgraph.protocol.RaftGraphException;
-import io.raftgraph.protocol.v1.ApplySchemaRequest;
-import io.raftgraph.protocol.v1.GetSchemaResponse;
-import io.raftgraph.protocol.v1.Schema;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;

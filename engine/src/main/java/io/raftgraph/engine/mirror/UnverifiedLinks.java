@@ -25,7 +25,9 @@ final class UnverifiedLinks {
     }
   }
 
-  /** Returns {@link Long#MAX_VALUE} without a bound. A rebuild also copies mirrors, so it voids one. */
+  /**
+   * Returns {@link Long#MAX_VALUE} without a bound. A rebuild also copies mirrors, so it voids one.
+   */
   static long getBound(Replica leader, int targetShard) {
     SystemValue value = leader.getEvaluator().getSystemValue(createKey(targetShard));
     if (value == null) {

@@ -284,12 +284,13 @@ class StreamFailureTest {
     }
 
     assertThat(subscriber.batches).allMatch(batch -> batch.getType() == StreamBatch.Type.HEARTBEAT);
+    String firstToken = subscriber.batches.getFirst().getToken();
     assertThat(
-            readToEnd(leader, createResumeRequest(subscriber.batches.getFirst().getToken()))
-                .error
-                .getCode())
+            readToEnd(leader, createResumeRequest(firstToken).addLabels("absent")).error.getCode())
         .isEqualTo(ErrorCode.TOKEN_EXPIRED);
-    assertThat(readToEnd(leader, createResumeRequest(subscriber.getToken())).getSequence())
+    assertThat(
+            readToEnd(leader, createResumeRequest(subscriber.getToken()).addLabels("absent"))
+                .getSequence())
         .isEqualTo(10);
   }
 
