@@ -95,14 +95,13 @@ final class ServerPlatform implements Platform {
             MIN_POOL_THREADS,
             Math.clamp(Runtime.getRuntime().availableProcessors(), loops.size(), 2 * loops.size()));
     for (Pool pool : Pool.values()) {
+      boolean hasShortSlice = pool == Pool.MAINTENANCE || pool == Pool.INDEX_BUILD;
       ThreadFactory factory =
           Thread.ofPlatform()
               .name(pool.name().toLowerCase(Locale.ROOT) + "-", 0)
               .daemon()
               .priority(
-                  pool == Pool.BULK || pool == Pool.MAINTENANCE
-                      ? Thread.MIN_PRIORITY
-                      : Thread.NORM_PRIORITY)
+                  pool == Pool.BULK || hasShortSlice ? Thread.MIN_PRIORITY : Thread.NORM_PRIORITY)
               .factory();
       // The engine bounds the number of tasks that it has in progress.
       pools.put(
@@ -113,7 +112,7 @@ final class ServerPlatform implements Platform {
                   factory.newThread(
                       () -> {
                         ThreadScheduling.unbind();
-                        if (pool == Pool.MAINTENANCE) {
+                        if (hasShortSlice) {
                           ThreadScheduling.setTimeSliceKeepingPriority(MAINTENANCE_TIME_SLICE_US);
                         }
                         worker.run();

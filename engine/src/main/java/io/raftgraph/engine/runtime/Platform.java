@@ -20,6 +20,11 @@ public interface Platform {
     PRELOAD,
     /** Short steps of repair, scrubbing and retention, which must not queue behind long work. */
     MAINTENANCE,
+    /**
+     * Pages for an index that is not ready. They yield the CPU, so on a busy node they occupy all
+     * threads of their pool.
+     */
+    INDEX_BUILD,
     /** Long work such as checkpoints and loading replicas. */
     BULK
   }
@@ -91,9 +96,9 @@ public interface Platform {
   void pauseBackgroundTask(long durationNs);
 
   /**
-   * Gives the CPU of the calling {@link Pool#MAINTENANCE} task to a loop that waits for it. A loop
-   * that the task has preempted otherwise waits until the kernel's next tick. Only latency depends
-   * on this; see journal/catch-up-latency.md.
+   * Gives the CPU of the calling background task to a loop that waits for it. A loop that the task
+   * has preempted otherwise waits until the kernel's next tick. Only latency depends on this; see
+   * journal/catch-up-latency.md.
    */
   default void yieldBackgroundTask() {}
 

@@ -29,13 +29,19 @@ public final class FileTasks {
    * Like {@link EngineLoop#runInBackground}, but fails without running once the replica is closed.
    */
   public <T> void run(Callable<T> task, Consumer<T> onSuccess, Consumer<Exception> onFailure) {
+    runInPool(Platform.Pool.MAINTENANCE, task, onSuccess, onFailure);
+  }
+
+  /** Like {@link #run}, in {@code pool}. */
+  public <T> void runInPool(
+      Platform.Pool pool, Callable<T> task, Consumer<T> onSuccess, Consumer<Exception> onFailure) {
     if (onStopped != null) {
       loop.runNextCycle(() -> onFailure.accept(new CancellationException("the replica is closed")));
       return;
     }
     runningCount++;
     loop.runInBackground(
-        Platform.Pool.MAINTENANCE,
+        pool,
         task,
         result -> {
           finishTask();

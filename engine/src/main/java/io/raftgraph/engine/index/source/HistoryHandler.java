@@ -8,6 +8,7 @@ import io.raftgraph.engine.index.message.SnapshotRequest;
 import io.raftgraph.engine.runtime.Caller;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Node;
+import io.raftgraph.engine.runtime.Platform;
 import io.raftgraph.engine.shard.NodeReplicas;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
@@ -202,7 +203,8 @@ public final class HistoryHandler {
           !loop.getTopology().listNodesOnHostOf(loop.getNodeId()).contains(caller.getNodeId());
       replica
           .getFileTasks()
-          .run(
+          .runInPool(
+              queue.equals(buildQueue) ? Platform.Pool.INDEX_BUILD : Platform.Pool.MAINTENANCE,
               () -> {
                 PageReader.Page page = readPage.get();
                 return new PageReader.Page(
