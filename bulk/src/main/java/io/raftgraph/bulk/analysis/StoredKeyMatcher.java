@@ -110,7 +110,8 @@ record StoredKeyMatcher(
     if (row.table.hasIgnoredColumns()) {
       throw createRefusal(row, problem + "an ignored column");
     }
-    if (!matchesCopiedRows) {
+    // Without a batch, only an exact repeat of an import into this cluster is accepted.
+    if (!matchesCopiedRows && batch != null) {
       throw row.row
           .file()
           .createError(

@@ -5,14 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.raftgraph.testing.process.TestCluster;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterAll;
@@ -62,6 +66,27 @@ class LostCommitReplyIT {
   void lostReplyRepeatsACreateButNotAMerge() throws IOException {
     assertThat(countPaymentsAfterLostReply("merged", "MERGE (a)-[:paid {n: 1}]->(m)")).isOne();
     assertThat(countPaymentsAfterLostReply("created", "CREATE (a)-[:paid]->(m)")).isEqualTo(2);
+  }
+
+  /** The premise of the proof in journal/repeated-cypher-transactions.md. */
+  @Test
+  @Order(1)
+  void repeatSendsTheSameBytesAsASecondTransaction() throws IOException {
+    String write = ENDPOINTS.formatted("equal") + "CREATE (a)-[:paid]->(m)";
+    List<List<String>> histories = new ArrayList<>();
+    for (boolean dropsReply : List.of(true, false)) {
+      try (CommitProxy proxy = new CommitProxy(dropsReply)) {
+        for (int call = 0; call < (dropsReply ? 1 : 2); call++) {
+          try (Driver driver = proxy.openDriver();
+              Session session = driver.session()) {
+            session.executeWrite(tx -> tx.run(write).consume());
+          }
+        }
+        histories.add(proxy.listRequestsUpToCommits());
+      }
+    }
+
+    assertThat(histories.getFirst()).hasSize(2).isEqualTo(histories.getLast());
   }
 
   @Test
@@ -147,6 +172,7 @@ class LostCommitReplyIT {
     final CompletableFuture<Boolean> commitSent = new CompletableFuture<>();
     private final ServerSocket listener = new ServerSocket(0, 16, InetAddress.getLoopbackAddress());
     private final AtomicBoolean dropsReply;
+    private final List<ByteArrayOutputStream> requestsByConnection = new CopyOnWriteArrayList<>();
 
     CommitProxy(boolean dropsReply) throws IOException {
       this.dropsReply = new AtomicBoolean(dropsReply);
@@ -155,6 +181,15 @@ class LostCommitReplyIT {
 
     Driver openDriver() {
       return GraphDatabase.driver("bolt://127.0.0.1:" + listener.getLocalPort());
+    }
+
+    /** Returns what the client has sent on each connection before its first commit. */
+    List<String> listRequestsUpToCommits() {
+      return requestsByConnection.stream()
+          .map(requests -> requests.toString(ISO_8859_1))
+          .filter(requests -> requests.contains(COMMIT))
+          .map(requests -> requests.substring(0, requests.indexOf(COMMIT)))
+          .toList();
     }
 
     private void acceptConnections() {
@@ -173,10 +208,15 @@ class LostCommitReplyIT {
 
     private void copyBytes(Socket source, Socket destination, boolean isRequest) {
       byte[] buffer = new byte[16 << 10];
+      ByteArrayOutputStream history = new ByteArrayOutputStream();
+      if (isRequest) {
+        requestsByConnection.add(history);
+      }
       try (source;
           destination) {
         for (int length; (length = source.getInputStream().read(buffer)) >= 0; ) {
           String content = new String(buffer, 0, length, ISO_8859_1);
+          history.write(buffer, 0, length);
           // Only the reply to a commit has a bookmark.
           if (!isRequest && content.contains("bookmark") && dropsReply.getAndSet(false)) {
             return;

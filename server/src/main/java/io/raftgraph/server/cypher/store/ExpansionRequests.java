@@ -95,7 +95,7 @@ final class ExpansionRequests {
       if (client.isWritingStatement()) {
         request.addResponseFields("edges.version");
       }
-      if (client.readsFollowers()) {
+      if (client.readsFollowers() || client.isWritingStatement()) {
         request.addResponseFields("shards");
       }
       // No names would select all properties, and a strict schema refuses an undeclared name.

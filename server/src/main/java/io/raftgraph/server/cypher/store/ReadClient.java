@@ -40,7 +40,8 @@ final class ReadClient {
   private final Bookmarks bookmarks;
   private final RetryPolicy retries;
   private final InHalfWaits inHalves;
-  private Map<Integer, Long> readIndexesByShard = new HashMap<>();
+  private final Map<Integer, Long> getIndexesByShard = new HashMap<>();
+  private final Map<Integer, Long> otherIndexesByShard = new HashMap<>();
   private long lagMs;
   private boolean isWritingStatement;
 
@@ -162,10 +163,15 @@ final class ReadClient {
     }
   }
 
-  /** See {@link io.raftgraph.cypher.graph.Graph#takeReadIndexes}. */
+  /**
+   * See {@link io.raftgraph.cypher.graph.Graph#takeReadIndexes}. Keys are searched by gets, so only
+   * those count in a shard that has any. The traversal index may report an older log index.
+   */
   Map<Integer, Long> takeReadIndexes() {
-    Map<Integer, Long> result = readIndexesByShard;
-    readIndexesByShard = new HashMap<>();
+    Map<Integer, Long> result = new HashMap<>(otherIndexesByShard);
+    result.putAll(getIndexesByShard);
+    getIndexesByShard.clear();
+    otherIndexesByShard.clear();
     return result;
   }
 
@@ -182,7 +188,8 @@ final class ReadClient {
       if (WireFormat.getTagFieldNumber(tag) == GetResponse.SHARDS_FIELD_NUMBER) {
         ShardRead read = input.readMessage(ShardRead.parser());
         if (isWritingStatement) {
-          readIndexesByShard.merge(read.getShard(), read.getAppliedIndex(), Math::min);
+          (request instanceof GetRequest ? getIndexesByShard : otherIndexesByShard)
+              .merge(read.getShard(), read.getAppliedIndex(), Math::min);
         } else {
           lagMs = Math.max(lagMs, read.getLagMs() < 0 ? Long.MAX_VALUE : read.getLagMs());
         }

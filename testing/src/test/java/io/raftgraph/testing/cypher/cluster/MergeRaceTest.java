@@ -70,6 +70,20 @@ class MergeRaceTest {
   }
 
   @Test
+  void mergeOfAPathWithoutPropertiesConflictsAfterItsEdgeWasCreatedAndDeleted() {
+    String merge = PAIR + "MERGE (a)-[e:e]->(:m)";
+    Transaction first = database.begin(true);
+    database.query(first, merge);
+    database.run(merge);
+    database.run("MATCH ()-[e]->() DELETE e");
+    database.run(merge);
+
+    assertThat(TestDatabase.catchError(() -> first.commit(TestDatabase.createBudget())).getKind())
+        .isEqualTo(ErrorKind.WRITE_CONFLICT);
+    assertThat(store.getAllEdges()).hasSize(1);
+  }
+
+  @Test
   void newLeaderAcceptsAMergeThatHasNoRival() {
     for (int count = 0; count < 2; count++) {
       database.run("UNWIND range(0, 19) AS i MERGE (v:m {x: i}) SET v.x = -1");
