@@ -102,13 +102,16 @@ class ExamplesIT {
     waitUntilAsserted(
         EXPIRY_TIMEOUT,
         () ->
-            assertThat(extractValues(readLines(cluster, 1, "token=" + token), "/error/code"))
+            assertThat(
+                    extractValues(
+                        readLines(cluster, 1, "update_filter=true&token=" + token), "/error/code"))
                 .containsExactly("TOKEN_EXPIRED"));
     waitUntilAsserted(
         () ->
             assertThat(
                     cluster
-                        .runCommand("stream", "--no-follow", "--resume-token=" + token)
+                        .runCommand(
+                            "stream", "--no-follow", "--update-filter", "--resume-token=" + token)
                         .errorOutput())
                 .contains("TOKEN_EXPIRED"));
     SearchIndex.main(createArguments(database));
