@@ -37,7 +37,8 @@ final class PacketQueue {
       packets.add(
           new Packet(bytes.readRetainedSlice(MAX_PACKET_BYTES), MAX_PACKET_BYTES, earliestNs));
     }
-    packets.add(new Packet(message, getSize(message), earliestNs));
+    long byteCount = getSize(message);
+    packets.add(new Packet(compactMessage(message), byteCount, earliestNs));
     return true;
   }
 
@@ -74,6 +75,16 @@ final class PacketQueue {
 
   long getQueuedBytes() {
     return queuedBytes;
+  }
+
+  /** A node reads each packet into a large buffer, which a waiting packet must not hold. */
+  private static Object compactMessage(Object message) {
+    if (!(message instanceof ByteBuf bytes) || bytes.readableBytes() >= bytes.capacity() / 2) {
+      return message;
+    }
+    ByteBuf copy = bytes.copy();
+    bytes.release();
+    return copy;
   }
 
   private Object removeMessage() {

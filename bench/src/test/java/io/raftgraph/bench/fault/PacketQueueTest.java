@@ -33,4 +33,19 @@ class PacketQueueTest {
     assertThat(received).isEqualTo(Unpooled.wrappedBuffer(expected));
     assertThat(queue.getQueuedBytes()).isZero();
   }
+
+  @Test
+  void smallReadDoesNotHoldItsLargeBuffer() {
+    EmulatedLink link = new EmulatedLink();
+    link.setConditions(TimeUnit.HOURS.toNanos(1), false);
+    PacketQueue queue = new PacketQueue(link);
+    ByteBuf read = Unpooled.buffer(256 << 10).writeInt(7);
+    ByteBuf received = Unpooled.buffer();
+
+    assertThat(queue.offerMessage(read)).isTrue();
+
+    assertThat(read.refCnt()).isZero();
+    queue.deliverAll(packet -> received.writeBytes((ByteBuf) packet));
+    assertThat(received).isEqualTo(Unpooled.copyInt(7));
+  }
 }
