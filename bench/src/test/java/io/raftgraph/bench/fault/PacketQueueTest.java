@@ -37,6 +37,7 @@ class PacketQueueTest {
   @Test
   void smallReadDoesNotHoldItsLargeBuffer() {
     EmulatedLink link = new EmulatedLink();
+    link.sampleRate();
     link.setConditions(TimeUnit.HOURS.toNanos(1), false);
     PacketQueue queue = new PacketQueue(link);
     ByteBuf read = Unpooled.buffer(256 << 10).writeInt(7);
