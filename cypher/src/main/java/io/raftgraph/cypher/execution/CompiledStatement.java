@@ -101,6 +101,7 @@ public final class CompiledStatement {
     return transaction.runStatement(
         isWriting(),
         plan.writeTargets(),
+        plan.vertexUsage(),
         budget,
         (reader, writer) -> {
           reader.checkNames(plan.statement().schemaNames());

@@ -101,7 +101,7 @@ final class ResultWriter {
 
   /** Unlike those of an edge, the properties of a vertex are not part of its estimated size. */
   private Map<String, Object> readProperties(VertexId vertex) {
-    Map<String, Object> properties = execution.getProperties(vertex);
+    Map<String, Object> properties = execution.getReader().getResultProperties(vertex);
     chargeRecord(execution.getBudget().estimateBytes(properties));
     return properties;
   }

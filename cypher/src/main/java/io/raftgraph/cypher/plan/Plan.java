@@ -1,5 +1,6 @@
 package io.raftgraph.cypher.plan;
 
+import io.raftgraph.cypher.transaction.VertexUsage;
 import io.raftgraph.cypher.semantic.BoundStatement;
 import io.raftgraph.cypher.transaction.WriteTargets;
 import java.util.List;
@@ -15,4 +16,5 @@ public record Plan(
     List<Step> steps,
     Map<Integer, List<Step>> inlineSubqueries,
     Set<Notification> notifications,
-    WriteTargets writeTargets) {}
+    WriteTargets writeTargets,
+    VertexUsage vertexUsage) {}

@@ -1,5 +1,6 @@
 package io.raftgraph.cypher.plan;
 
+import io.raftgraph.cypher.transaction.VertexUsage;
 import io.raftgraph.cypher.ast.Expression;
 import io.raftgraph.cypher.ast.HopRange;
 import io.raftgraph.cypher.error.CypherException;
@@ -53,6 +54,13 @@ public final class Planner implements PipelineBuilder.StatementContext {
   private int stepCount;
   private boolean hasBatches;
   private boolean readsWholeVertices;
+
+  /** A scan can reach each vertex through every variable, and runs long enough for it to change. */
+  private boolean readsAllNames;
+
+  /** The steps that produce vertices or hold rows. */
+  private int revisitingStepCount;
+
   private boolean changesEdges;
   private boolean detachesVertices;
 
@@ -67,10 +75,13 @@ public final class Planner implements PipelineBuilder.StatementContext {
       BoundStatement statement, boolean pushdown, Set<IndexedProperty> indexes) {
     Planner planner = new Planner(statement, pushdown, indexes);
     List<Step> steps = planner.planStatement();
-    if (planner.readsWholeVertices) {
-      // Two reads of one vertex could return different states, so the first must be whole too.
+    boolean readsWhole = planner.readsWholeVertices;
+    boolean isScanning = planner.notifications.contains(Notification.UNANCHORED_SCAN);
+    if (readsWhole || isScanning) {
+      // Two reads of one vertex could return different states, so the first must serve all uses.
       planner = new Planner(statement, pushdown, indexes);
-      planner.readsWholeVertices = true;
+      planner.readsWholeVertices = readsWhole;
+      planner.readsAllNames = isScanning;
       steps = planner.planStatement();
     }
     return new Plan(
@@ -78,7 +89,24 @@ public final class Planner implements PipelineBuilder.StatementContext {
         steps,
         planner.inlineSubqueries,
         planner.notifications,
-        planner.createWriteTargets());
+        planner.createWriteTargets(),
+        new VertexUsage(
+            planner.listVertexPropertyNames(),
+            !planner.allowsPartialVertices(),
+            planner.revisitingStepCount > 1));
+  }
+
+  private Set<String> listVertexPropertyNames() {
+    Set<String> names = new TreeSet<>();
+    statement
+        .propertyNamesBySlot()
+        .forEach(
+            (slot, slotNames) -> {
+              if (getSlotType(slot).mayBe(StaticType.VERTEX)) {
+                names.addAll(slotNames);
+              }
+            });
+    return names;
   }
 
   private WriteTargets createWriteTargets() {
@@ -373,6 +401,12 @@ public final class Planner implements PipelineBuilder.StatementContext {
 
   @Override
   public void countStep(Step step) {
+    boolean isPerRow =
+        step instanceof Step.Filter
+            || step instanceof Step.Assign
+            || step instanceof Step.Prefetch
+            || step instanceof Step.Slice;
+    revisitingStepCount += isPerRow ? 0 : 1;
     stepCount +=
         step instanceof Step.ExpandPaths expand
             ? 1 + Math.min(expand.search().hops().max(), HopRange.MAX_HOPS) / HOPS_PER_STEP
@@ -407,7 +441,10 @@ public final class Planner implements PipelineBuilder.StatementContext {
   @Override
   public PropertySelection selectNamedProperties(int slot) {
     return new PropertySelection(
-        false, statement.propertyNamesBySlot().getOrDefault(slot, Set.of()));
+        false,
+        readsAllNames
+            ? listVertexPropertyNames()
+            : statement.propertyNamesBySlot().getOrDefault(slot, Set.of()));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.raftgraph.cypher.transaction;
 
+import java.util.function.IntUnaryOperator;
 import java.util.OptionalInt;
 
 /**
@@ -33,6 +34,14 @@ final class FingerprintTable {
     entryCount += hashes[slot] == 0 ? 1 : 0;
     hashes[slot] = hash | 1;
     fingerprints[slot] = fingerprint;
+  }
+
+  void replaceFingerprints(IntUnaryOperator replacement) {
+    for (int slot = 0; slot < hashes.length; slot++) {
+      if (hashes[slot] != 0) {
+        fingerprints[slot] = replacement.applyAsInt(fingerprints[slot]);
+      }
+    }
   }
 
   private int findSlot(long hash) {

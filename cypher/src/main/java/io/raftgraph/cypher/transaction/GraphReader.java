@@ -84,7 +84,8 @@ public final class GraphReader {
       WriteBuffer buffer,
       CommittedBatches batches,
       boolean isWriting,
-      WriteTargets targets) {
+      WriteTargets targets,
+      VertexUsage usage) {
     this.stored = stored;
     this.buffer = buffer;
     this.batches = batches;
@@ -93,7 +94,7 @@ public final class GraphReader {
     incarnations = stored.incarnations();
     budget = stored.budget();
     validator = new ReadValidator(stored, targets, budget);
-    cache = new VertexCache(stored, isWriting, validator::addEvicted);
+    cache = new VertexCache(stored, isWriting, usage, validator::addEvicted);
   }
 
   StoredGraph getStoredGraph() {
@@ -320,6 +321,14 @@ public final class GraphReader {
 
   /** Returns the properties of a vertex or an edge, sorted by name. */
   public Map<String, Object> getProperties(Object element) {
+    if (element instanceof VertexId) {
+      cache.useAllProperties();
+    }
+    return getResultProperties(element);
+  }
+
+  /** Like {@link #getProperties}, for a result record, on which no other value depends. */
+  public Map<String, Object> getResultProperties(Object element) {
     Map<String, Object> properties =
         new TreeMap<>(
             element instanceof Edge edge
@@ -340,7 +349,6 @@ public final class GraphReader {
   private Map<String, Object> getStoredProperties(VertexId id) {
     requireNotDeleted(id);
     validator.getVertexReads().useAllProperties();
-    cache.useAllProperties();
     Vertex vertex = findVertex(id);
     return vertex == null ? Map.of() : vertex.properties();
   }
@@ -426,7 +434,7 @@ public final class GraphReader {
           validator.getVertexReads().addScanned(returned, vertex.id());
         }
         if (!buffer.vertices.containsKey(vertex.id())) {
-          cache.add(vertex.id(), vertex);
+          cache.addScanned(vertex);
           ids.add(vertex.id());
         }
       }

@@ -91,6 +91,7 @@ public final class Transaction {
   public <T> T runStatement(
       boolean writes,
       WriteTargets targets,
+      VertexUsage usage,
       Budget budget,
       BiFunction<GraphReader, GraphWriter, T> statement) {
     close();
@@ -99,7 +100,7 @@ public final class Transaction {
     }
     GraphReader reader =
         new GraphReader(
-            new StoredGraph(graph, incarnations, budget), buffer, batches, writes, targets);
+            new StoredGraph(graph, incarnations, budget), buffer, batches, writes, targets, usage);
     try {
       T result =
           statement.apply(

@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The stored vertices that one statement has read, so that it sees each in one state. A statement
- * that only reads keeps a quarter of its memory limit in them. One that writes evicts only at that
- * limit, and expects the version of the first read. {@link EvictedVertices} checks a second read.
+ * that may need whole vertices again evicts only at its memory limit, and any other at a quarter of
+ * it. {@link EvictedVertices} then serves or checks a second read.
  */
 final class VertexCache {
   private static final int ENTRY_BYTES = 96;
@@ -35,6 +35,8 @@ final class VertexCache {
   private final StoredGraph graph;
   private final Budget budget;
   private final boolean isWriting;
+  private final boolean evictsEarly;
+  private final PropertySelection namedProperties;
   private final long minCapacityBytes;
   private final EvictedVertices evicted;
   private final BiConsumer<VertexId, @Nullable Vertex> onEvicted;
@@ -43,17 +45,21 @@ final class VertexCache {
 
   /** {@code onEvicted} receives each evicted vertex, with null if it does not exist. */
   VertexCache(
-      StoredGraph graph, boolean isWriting, BiConsumer<VertexId, @Nullable Vertex> onEvicted) {
+      StoredGraph graph, boolean isWriting, VertexUsage usage, BiConsumer<VertexId, @Nullable Vertex> onEvicted) {
     this.graph = graph;
     this.isWriting = isWriting;
     this.onEvicted = onEvicted;
     budget = graph.budget();
     minCapacityBytes = budget.getLimits().maxMemoryBytes() / 16;
-    evicted = new EvictedVertices(budget);
+    namedProperties = new PropertySelection(false, usage.propertyNames());
+    boolean rereadsNames = usage.mayRevisit() && !namedProperties.isEmpty();
+    evictsEarly = !isWriting && !(rereadsNames && usage.readsWhole());
+    evicted =
+        new EvictedVertices(rereadsNames && evictsEarly ? usage.propertyNames() : Set.of(), budget);
     if (isWriting) {
       evicted.useAllProperties();
     }
-    budget.setReclaimer(this::tryEvictEntry);
+    budget.setReclaimer(() -> tryEvictEntry() || evicted.tryDropValues());
   }
 
   boolean isWriting() {
@@ -78,6 +84,9 @@ final class VertexCache {
   @Nullable Vertex findVertexWith(VertexId id, String propertyName) {
     evicted.useProperty(propertyName);
     Entry entry = entries.get(id);
+    if (entry == null && tryRestore(id, new PropertySelection(false, Set.of(propertyName)))) {
+      entry = entries.get(id);
+    }
     return entry != null && entry.selection().contains(propertyName)
         ? entry.vertex()
         : findVertex(id);
@@ -88,7 +97,7 @@ final class VertexCache {
     Set<VertexId> missing = new LinkedHashSet<>();
     PropertySelection selection = required;
     for (VertexId id : ids) {
-      if (!covers(id, required)) {
+      if (!covers(id, required) && !tryRestore(id, required)) {
         missing.add(id);
         // The new entry must serve the readers of the one that it replaces.
         selection =
@@ -103,12 +112,16 @@ final class VertexCache {
       add(vertex.id(), vertex, selection);
     }
     for (VertexId id : missing) {
-      add(id, null);
+      add(id, null, PropertySelection.ALL);
     }
   }
 
-  void add(VertexId id, @Nullable Vertex vertex) {
-    add(id, vertex, PropertySelection.ALL);
+  /** Adds {@code vertex}, unless an earlier read has all that the statement names of it. */
+  void addScanned(Vertex vertex) {
+    if (namedProperties.isEmpty()
+        || !(covers(vertex.id(), namedProperties) || tryRestore(vertex.id(), namedProperties))) {
+      add(vertex.id(), vertex, PropertySelection.ALL);
+    }
   }
 
   /** Passes each vertex with its stored state, which is null if it does not exist. */
@@ -142,6 +155,16 @@ final class VertexCache {
     }
   }
 
+  /** Caches {@code id} again as it was evicted, if its values of {@code required} are kept. */
+  private boolean tryRestore(VertexId id, PropertySelection required) {
+    EvictedVertices.KeptState state =
+        entries.containsKey(id) ? null : evicted.findKeptState(id, required);
+    if (state != null) {
+      putEntry(id, state.vertex(), state.selection());
+    }
+    return state != null;
+  }
+
   private boolean covers(VertexId id, PropertySelection required) {
     Entry entry = entries.get(id);
     return entry != null && entry.selection().containsAll(required);
@@ -152,6 +175,10 @@ final class VertexCache {
       return;
     }
     evicted.checkVertex(id, vertex);
+    putEntry(id, vertex, selection);
+  }
+
+  private void putEntry(VertexId id, @Nullable Vertex vertex, PropertySelection selection) {
     Entry replaced = entries.remove(id);
     if (replaced != null) {
       requireSameValues(replaced, vertex);
@@ -162,7 +189,7 @@ final class VertexCache {
         ENTRY_BYTES
             + budget.estimateBytes(id)
             + (vertex == null ? 0 : budget.estimateBytes(vertex.properties()));
-    boolean mayEvict = !isWriting;
+    boolean mayEvict = evictsEarly;
     while (mayEvict
         && sizeBytes + evicted.getSizeBytes() + bytes > budget.getLimits().maxMemoryBytes() / 4) {
       mayEvict = tryEvictEntry();

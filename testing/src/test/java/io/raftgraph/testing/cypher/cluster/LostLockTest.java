@@ -1,5 +1,6 @@
 package io.raftgraph.testing.cypher.cluster;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.MessageLite;
@@ -114,6 +115,16 @@ class LostLockTest {
         .isEqualTo(ErrorKind.PARTIALLY_APPLIED);
 
     assertThat(database.queryText("MATCH (m:m) RETURN count(m)")).isEqualTo("[[2]]");
+  }
+
+  /** The leader rolls back the request of the equal put, which has already released the lock. */
+  @Test
+  void putThatChangesNothingKeepsTheLocksOfItsRequest() {
+    database.run(PAIR + "CREATE (a)-[:g {x: 1}]->(b)");
+
+    runStatement("MERGE (a)-[:f]-(b) WITH a MATCH (a)-[g:g]->() SET g.x = 1");
+
+    assertThat(store.getAllEdges()).hasSize(2);
   }
 
   private void runStatement(String clauses) {
