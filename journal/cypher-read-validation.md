@@ -45,6 +45,38 @@ vertex's edges to all such targets. And the source's shard can update an in edge
 No condition in one shard can prevent that. An in edge whose values the statement has used is now deleted at its source, which makes the transaction non-atomic.
 Doing so for every matched in edge would have refused `MATCH (u {key: $k})-[:owns]->(c) DETACH DELETE c`.
 
+## Counts at the target
+
+`MATCH (b)<-[:e]-() WITH b, count(*) AS n MATCH (a) ... SET a.x = n` depends on the edges of `a` without naming them, and such reads were not recorded.
+
+| Option | Verdict |
+|---|---|
+| Record every such read | `SET m.degree = COUNT { (m)<--() }` would read a hub's edges in place of its degree, at about 250 bytes each |
+| Repeat the count at the end | It never agrees on a busy hub |
+| Flush all outboxes first, and refuse a written vertex with a newer version | Every shard must answer, and a long statement fails for any change of what it writes |
+| **If the row has bound the vertices that it may write, read them and wait for their mirrors. Otherwise record the read** | One more round trip per 256 rows, and none if the row writes only the vertex that it counts at |
+
+The order holds within a row. What a row learns from other rows, through `ORDER BY` and `LIMIT`, is an unchecked read like any other.
+
+## Evicted vertices
+
+A statement that only reads keeps a quarter of its memory limit in vertices, and read an evicted one again in whatever state it had.
+
+| Option | Verdict |
+|---|---|
+| Evict nothing | A scan of a million vertices would exceed 64 MiB |
+| Keep the entry, with only the used properties | Still a few hundred bytes per vertex |
+| Keep the version in a general hash map | 48 bytes per vertex, and a change of any property fails the statement |
+| Keep 32 bits of a hash of the properties that were used so far | 15 to 23 bytes. Built first, but a report over 24,000 large vertices beside 20 updates per second then failed 12 of 12 times |
+| Tell a new visit of a vertex from a row's second use | A new visit may see a new state, but a row would need a tag on each vertex value |
+| **Keep the values of the properties that the statement names, packed, and that hash only once memory runs out** | 9 more bytes per number, and no second read at all |
+
+A statement that needs whole vertices gains nothing by packing, so it evicts only at its memory limit. A scan's later copy of a vertex is ignored, and a scanning statement
+reads the properties of all its variables at once, so that no variable needs a second read.
+
+A property that is first used after the second read needs no check, since all earlier values also hold in that state. With these fingerprints, a statement that writes
+can evict too. It does so only at its memory limit, and keeps the version, so no statement that ran before gets a new conflict.
+
 ## Batches
 
 Keeping every version for the whole statement was the obvious fix. It would make `MATCH (a:account) CALL (a) { SET a.tier = 1 } IN TRANSACTIONS`
@@ -62,8 +94,8 @@ The version counts only if the statement has read the vertex's edges or all its 
 | A keyed `MERGE` of a payment, as in the manual | No further request |
 
 At first every read took those 500 bytes, and `MATCH (c:card) WHERE NOT (c)--() DETACH DELETE c` exceeded 64 MiB on 150,000 cards with one edge each.
-Shrinking ended reads to a summary (`EndedReads`) was not enough. With the first edge in that summary, and sets in `ReturnedEdges`, it needs between 58 and
-61 MiB. By the estimates in the code, about half of that is the vertex cache, which is all that 0.4.0 needed. Forgetting the reads of dropped rows would remove the
+Shrinking ended reads to a summary (`EndedReads`) was not enough. With the first edge in that summary, and sets in `ReturnedEdges`, it needed between 58 and
+61 MiB. About half of that was the vertex cache, which is all that 0.4.0 needed, and which is now evicted at the limit. The cleanup now runs on 300,000 such cards and fails on 350,000. With `IN TRANSACTIONS`, it runs on 200,000 and fails on 250,000. Forgetting the reads of dropped rows would remove the
 rest, but another row can still write their elements.
 
 A write by `MERGE` of a vertex that is one of several edge sources in a non-atomic commit still has no condition, if it has only its key and no
@@ -76,4 +108,4 @@ A write by `MERGE` of a vertex that is one of several edge sources in a non-atom
 | `TieReader` returns an edge twice that moves to the tie | Reproduced and fixed |
 | A spending limit with follower reads pairs a new version with an old sum | Fixed by leader reads |
 | A hub's pages return an edge twice that is deleted and put again with an older timestamp | Not a wrong answer: those are two relationships, and reads that share no snapshot may see both, as they would with two keys |
-| A vertex that the cache evicts is read again in another state | Remains, with or without pushdown, once a statement has read more than a quarter of its memory limit in vertices. The manual says so |
+| A vertex that the cache evicts is read again in another state | Reproduced, and [fixed](#evicted-vertices) |

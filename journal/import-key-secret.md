@@ -33,5 +33,6 @@ From feature level 2, the server refuses a keyless import that does not use the 
 
 ## What remains
 
-Keys that were stored without the secret still confirm a guess. A copy takes a row for a stored one if only their spelling differs, such as `12.50` and `12.5`,
-or if the row lacks a column that the first import ignored.
+Keys that were stored without the secret still confirm a guess. A copy cannot tell a repeated row from one that differs only in its spelling, such as `12.50` and `12.5`, or lacks
+a column that the first import ignored: the only trace is a MAC under a secret that it does not have. A tag of the spelling in the key would decide it, but would tell
+the length of each number. So the import refuses such a row unless `--match-copied-rows` is given.

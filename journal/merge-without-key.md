@@ -72,26 +72,47 @@ fix, none of 1,926 did in two runs with 14 transfers.
 |---|---|
 | Acquire the lock again, and repeat the checks of the edges | A merge that has run in between found the node's key taken, and chose another. Those checks do not see its edges, so both paths are completed. `LostLockTest` shows it |
 | **The same, and expect the keys that such a merge would choose to be free** | They follow from the first search without a read. A commit that keeps its lock sends nothing more |
-| Delete the node if the other merge has won | Not built. The node is visible, so a third client's `MERGE` of that node alone may have been confirmed with it. The deletion would lose that write, which is worse than a reported partial result |
+| **Delete the node if the other merge has won** | First rejected, because a third client's `MERGE` of that node alone may have been confirmed with it. But the winner has created an equal node in the same shard, so the delete requires that one to exist, and expects the version that the commit wrote and no edge |
 | A new leader grants only renewals during its first lease | Not built. Every change of leader would stop these merges for 5 s |
 
-So a commit that is overtaken still leaves its node (`OpenRaceTest`). A path with several edges and a new node without properties is not resumed:
+An overtaken commit still reports `PARTIALLY_APPLIED`, since its writes were visible and are in the stream. A path with several edges and a new node without properties is not resumed:
 that node has no put, so the other merge's node may not exist yet when it is checked.
+
+## A path with a given key
+
+A merge that found the winner's node without its edges reported a constraint error, which no driver retries. A taken key can also be permanent, so the merge asks the
+edges' shards for the pattern's lock: if it is held, the error is transient. If not, the merge waits for the mirrors and matches once more. A path with one edge took
+no lock before, and now takes one if its commit has phases. Retrying for a fixed time was the alternative, which would delay every true error and still miss a slow commit.
 
 ## The secret
 
 An unsalted hash let whoever read a key test a guess of the properties, also after their erasure. Keys now come from an HMAC with a secret in the
 metadata group (`ClusterSecret`), which the first keyless merge creates. It was first thought that restores must keep it. They do, but need not: a key
 only has to be equal among concurrent merges, and a match finds the element under any key. Below feature level 2 the keys stay as in 0.4.0, whose nodes
-may merge the same pattern. A commit with such keys fails once its node has seen level 2. Nodes see it a moment apart, and two merges within that moment can still both commit.
+may merge the same pattern. Such a commit conflicts with no merge of level 2.
 
-## What remains
+| Option | Verdict |
+|---|---|
+| It fails once its node has seen level 2 | Kept, but nodes see the level a moment apart, and a request can be under way |
+| A node refuses them from its promise on | The promise would have to wait for running commits, and a commit with an unknown outcome never ends |
+| A shard refuses them at level 2, and the secret waits for all shards | The first merge of every new cluster would need all shards |
+| **They carry one `writer_id`, which `admin finalize` fences in every shard before it raises the level** | Exact, and in the formats of level 1. The finalization needs a leader in every shard |
+
+## A key that is taken and freed
 
 A merge chooses a free key. Before it commits, a second merge takes that key, the element changes, a third merge creates the pattern under the next
-key, and the changed element is deleted. The first commit finds its key free again. `ConcurrentWriteTest` pins this.
+key, and the changed element is deleted. The first commit finds its key free again, and an absent element has no version.
 
-| Attempt | Why it fails |
+| Option | Verdict |
 |---|---|
-| Also expect the next key to be free | One more changed element defeats it, and every merge would send twice the mutations |
-| The leader remembers recent deletions, and refuses a merge that began before one | A new leader knows none, so it must refuse all running merges, or miss the race. Every replica would have to record them, as `EdgeMoves` does for timestamps. Not built |
+| Also expect the next key to be free | One more changed element defeats it |
 | Hold the lock from before the match | A commit per row, and the lease would bound the length of a transaction |
+| Remember recent deletions | Adds work to every native delete, and expiry would flush the table in seconds |
+| The leader remembers creations under a later key | A new leader knows none. It must refuse all running merges, which ends an `IN TRANSACTIONS` at every transfer |
+| Store those in a fixed number of buckets | A job queue marks its buckets all the time, and starves the patterns that share them |
+| **Log them as one system value, which each replica notes in memory with its log index** | A merge sends the lowest `applied_index` of its reads, and fails if its pattern has a later note |
+
+A replica keeps 1,024 to 16,384 notes, and refuses a merge whose reads precede the oldest that it has dropped, or its snapshot. The name of a note derives from the secret.
+
+Any parallel edge takes the empty key, so loads of keyless edges would flush that table. An edge therefore counts as late only from its third key on, and takes the empty key
+only while the second is free too. That check is a field of the put, so it does not halve the number of merges in a transaction.

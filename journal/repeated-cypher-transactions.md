@@ -33,15 +33,43 @@ Bolt's entry is `raftgraph_request_id`, because applications put a `request_id` 
 
 ## Why a repeat without an id stays
 
-No driver sends an id of its transaction, session or process. With the hint `telemetry.enabled`, it sends `TELEMETRY` before first attempts only, so a node can see that
-an attempt is a retry, but not of what. Take two clients that run the same increment, and these two histories:
+A fix would have two properties. It is *safe* if one call of a transaction function never writes twice. It is *live* if a call that has written nothing succeeds
+once the cluster is healthy, which is what a driver's retry is for. No server has both.
 
-- A commits and loses its reply. B conflicts, and its node dies before it answers. A retry arrives from A.
-- The same, but the retry arrives from B.
+Take two histories of one client, with a transaction T that adds 1:
 
-The surviving nodes have stored the same and receive the same bytes. The first retry must be refused, and the second should run. So a node can only refuse both, by a digest of
-the statements and parameters. That would be safe, but it adds a commit to every writing transaction of every driver, and it turns the ordinary retry of a contended, identical
-increment into an error that no driver retries. It also misses functions that generate a parameter on each attempt, and drivers without telemetry. We judged that worse than
-asking for a key or an id, and did not measure it.
+| | First connection | Then, on a new connection |
+|---|---|---|
+| A | T commits. The reply is lost, and the connection breaks | The driver repeats T |
+| B | T commits. The reply arrives, and the connection breaks | The application calls T again |
 
-A second reader (model) accepts that no exact fix exists. Rejecting the partial fix with digests is a decision, not a proof, and it rests on no measurement.
+The server has the same state in both, and receives the same bytes: `LostCommitReplyIT.repeatSendsTheSameBytesAsASecondTransaction` records them from the Java driver.
+So it acts alike in both. If it applies the second transaction, it is unsafe in A. If not, it is not live in B. No acknowledgement can separate them, because the connection
+may break before any given one.
+
+The hint `telemetry.enabled` makes a driver send `TELEMETRY` before first attempts only. That changes nothing: in B, let the second call
+first reach a node that acknowledges the message and dies. The other nodes again receive the same bytes as in A.
+
+### Safe without being live
+
+Refusing would be acceptable if it were confined to the doubtful transaction. But a function can compute its parameters anew in each attempt, such as a time or a UUID, and can
+branch on what it reads. Any unmarked transaction of the principal can therefore be the repeat of any commit whose reply is in doubt. After the crash of a busy node some reply is always in doubt, so a safe
+server must refuse every retry for the drivers' retry time, and with telemetry disabled every write. That turns each failover into errors that no driver retries.
+
+### Refusing by a digest
+
+What is left is to refuse an unmarked transaction whose statements and parameters equal those of a recent commit. We built that in a proxy before a cluster of three nodes,
+with the Java driver 6.3. The proxy has one global memory at no cost, so a version in the server could only do worse. One rule counts every commit. The other forgets a commit
+once its connection sends another request, and waits 200 ms for that. Each call runs the same increment.
+
+| Case | No rule | Every commit | Unconfirmed commits |
+|---|---|---|---|
+| A lost reply | Applied twice | Once | Once |
+| The same, with the time as a parameter | Applied twice | **Applied twice** | **Applied twice** |
+| 8 clients and 200 calls, no fault | 0 refused | **17 refused** | 0 refused |
+| The same, with telemetry disabled | 0 refused | **199 refused** | 0 refused |
+| 200 calls, and one connection breaks after its reply | 0 refused | **17 refused** | **12 refused** (24 in another run) |
+| The same, with telemetry disabled | 0 refused | **199 refused** | **199 refused** |
+
+No refused call had written. So the better rule is still unsafe, and one broken connection that did no harm can fail a statement until the rule's window ends. It would also add a commit before
+each write of each driver, and one after it. It is not in the product. With `raftgraph_request_id`, histories A and B differ.

@@ -5,4 +5,4 @@
 - Cause: The edge kept the version that the delete covers.
 - Fix: Such a put logs a new version, and is `UPDATED`.
 - Test: `DeletionOrderTest.equalPutTakesItsEdgeOutOfARunningDelete`.
-- Open: If another shard decides the put, it does not know of the delete, and the edge is removed. A fix would need a call to the target's shard before every unchanged put, or the delete in the log of every shard; neither was built. `ErasureCoverageTest.equalPutFromAnotherShardSurvivesARunningDelete` is an expected failure. The delete is unanswered during such a put, so it counts as the earlier of the two.
+- Elsewhere: [A put that another shard decides](running-delete-removes-later-put.md) had the same fault.

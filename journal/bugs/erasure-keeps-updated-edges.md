@@ -5,4 +5,4 @@
 - Cause: A deletion covers the versions that existed at its start. An update keeps the properties, and replaces the version.
 - Fix: [Puts wait, or their edges are tracked](../erasure-and-updates.md).
 - Test: `ErasureCoverageTest.erasureCoversEdgesThatAreUpdatedMeanwhile`, `DeletionOrderTest`. `ErasureChecker` no longer excuses an update.
-- Cost: A put of an edge that is being erased can wait, and gets `UNAVAILABLE` at its timeout. Before `admin finalize`, the tracked edges do not survive a change of leader.
+- Cost: A put of an edge that is being erased can wait, and gets `UNAVAILABLE` at its timeout.

@@ -4,8 +4,7 @@ package io.raftgraph.cypher.plan;
 public enum Notification {
   UNANCHORED_SCAN(
       "A pattern has no node with a label and a key or an indexed property, so the statement scans all nodes."),
-  KEYLESS_MERGE(
-      "MERGE of a node without a key scans all nodes unless it has an indexed property."),
+  KEYLESS_MERGE("MERGE of a node without a key scans all nodes unless it has an indexed property."),
   HIDDEN_PROPERTY(
       "A stored property named key or timestamp_ms is hidden by the element's key or timestamp.");
 

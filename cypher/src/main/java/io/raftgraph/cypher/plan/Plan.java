@@ -1,7 +1,7 @@
 package io.raftgraph.cypher.plan;
 
-import io.raftgraph.cypher.transaction.VertexUsage;
 import io.raftgraph.cypher.semantic.BoundStatement;
+import io.raftgraph.cypher.transaction.VertexUsage;
 import io.raftgraph.cypher.transaction.WriteTargets;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,5 @@
 package io.raftgraph.cypher.plan;
 
-import io.raftgraph.cypher.transaction.VertexUsage;
 import io.raftgraph.cypher.ast.Expression;
 import io.raftgraph.cypher.ast.HopRange;
 import io.raftgraph.cypher.error.CypherException;
@@ -14,6 +13,7 @@ import io.raftgraph.cypher.semantic.BoundQuery;
 import io.raftgraph.cypher.semantic.BoundStatement;
 import io.raftgraph.cypher.semantic.Term;
 import io.raftgraph.cypher.semantic.Update;
+import io.raftgraph.cypher.transaction.VertexUsage;
 import io.raftgraph.cypher.transaction.WriteTargets;
 import io.raftgraph.cypher.value.Direction;
 import io.raftgraph.cypher.value.StaticType;

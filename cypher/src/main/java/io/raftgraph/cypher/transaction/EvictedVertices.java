@@ -86,7 +86,9 @@ final class EvictedVertices {
     budget.retain(group.getSizeBytes() - previousBytes);
   }
 
-  /** Returns the state in which {@code id} was evicted, if the values of {@code required} are kept. */
+  /**
+   * Returns the state in which {@code id} was evicted, if the values of {@code required} are kept.
+   */
   @Nullable KeptState findKeptState(VertexId id, PropertySelection required) {
     if (groups.isEmpty() || required.isAll()) {
       return null;
@@ -114,7 +116,8 @@ final class EvictedVertices {
         entry
             .getValue()
             .table
-            .replaceFingerprints(offset -> hashValues(values.readProperties(offset), entry.getKey()));
+            .replaceFingerprints(
+                offset -> hashValues(values.readProperties(offset), entry.getKey()));
         entry.getValue().values = null;
         freedBytes += values.getSizeBytes();
       }
@@ -140,7 +143,9 @@ final class EvictedVertices {
     return widened;
   }
 
-  /** Throws if {@code id} was evicted in a state that the statement can tell from {@code stored}. */
+  /**
+   * Throws if {@code id} was evicted in a state that the statement can tell from {@code stored}.
+   */
   void checkVertex(VertexId id, @Nullable Vertex stored) {
     if (groups.isEmpty()) {
       return;

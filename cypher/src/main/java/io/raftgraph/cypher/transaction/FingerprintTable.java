@@ -1,7 +1,7 @@
 package io.raftgraph.cypher.transaction;
 
-import java.util.function.IntUnaryOperator;
 import java.util.OptionalInt;
+import java.util.function.IntUnaryOperator;
 
 /**
  * Maps 64-bit hashes to 32-bit fingerprints in 15 to 23 bytes per entry. A general map of longs

@@ -45,7 +45,10 @@ final class VertexCache {
 
   /** {@code onEvicted} receives each evicted vertex, with null if it does not exist. */
   VertexCache(
-      StoredGraph graph, boolean isWriting, VertexUsage usage, BiConsumer<VertexId, @Nullable Vertex> onEvicted) {
+      StoredGraph graph,
+      boolean isWriting,
+      VertexUsage usage,
+      BiConsumer<VertexId, @Nullable Vertex> onEvicted) {
     this.graph = graph;
     this.isWriting = isWriting;
     this.onEvicted = onEvicted;

@@ -1,7 +1,5 @@
 package io.raftgraph.testing.cypher.cluster;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raftgraph.cypher.budget.Limits;
@@ -13,10 +11,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A statement reads vertices again that its cache has evicted, after others have changed them. */
@@ -44,7 +44,12 @@ class EvictedVertexTest {
 
   /** The scan delivers a vertex after an edge has led to it, and the reverse. */
   @ParameterizedTest
-  @CsvSource({"b.risk <> a.risk, 6", "b.risk <> a.risk, 64", "b.note <> a.note, 6", "b.risk < 0 OR size(a.note) < 0, 64"})
+  @CsvSource({
+    "b.risk <> a.risk, 6",
+    "b.risk <> a.risk, 64",
+    "b.note <> a.note, 6",
+    "b.risk < 0 OR size(a.note) < 0, 64"
+  })
   void reportSeesEachVertexInOneStateBesideUpdates(String predicate, long memoryMebibytes) {
     maxMemoryBytes = memoryMebibytes << 20;
     database.run("UNWIND range(1, 3000) AS i CREATE (:c {key: 'd' + i, risk: 95})");
@@ -54,7 +59,9 @@ class EvictedVertexTest {
     store.api.setBeforeBatch(
         _ -> {
           if (!hasChanged.getAndSet(true)) {
-            database.run("MATCH (c:c) WHERE c.key < 'c2' OR c.key STARTS WITH 'd99' SET c.risk = " + batchCount.incrementAndGet());
+            database.run(
+                "MATCH (c:c) WHERE c.key < 'c2' OR c.key STARTS WITH 'd99' SET c.risk = "
+                    + batchCount.incrementAndGet());
             hasChanged.set(false);
           }
         });
@@ -87,7 +94,9 @@ class EvictedVertexTest {
     database.run(
         "MATCH (c:c {key: 'c1'}) UNWIND range(1, 1500) AS i CREATE (:c {key: 'd' + i, note: c.note + i})");
 
-    assertThat(runStatement("MATCH (c:c) WHERE size(c.note) > 0 WITH c ORDER BY c RETURN count(c.note)"))
+    assertThat(
+            runStatement(
+                "MATCH (c:c) WHERE size(c.note) > 0 WITH c ORDER BY c RETURN count(c.note)"))
         .containsExactly(List.of(1750L));
   }
 
