@@ -81,7 +81,7 @@ that node has no put, so the other merge's node may not exist yet when it is che
 ## A path with a given key
 
 A merge that found the winner's node without its edges reported a constraint error, which no driver retries. A taken key can also be permanent, so the merge asks the
-edges' shards for the pattern's lock: if it is held, the error is transient. If not, the merge waits for the mirrors and matches once more. A path with one edge took
+edges' shards for the pattern's lock: if it is held, or an earlier leader may have granted it within the last 5 s, the error is transient. If not, the merge waits for the mirrors and matches once more. A path with one edge took
 no lock before, and now takes one if its commit has phases. Retrying for a fixed time was the alternative, which would delay every true error and still miss a slow commit.
 
 ## The secret

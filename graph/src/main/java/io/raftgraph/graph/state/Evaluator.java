@@ -63,7 +63,7 @@ public final class Evaluator {
   private final PendingGraph graph;
   private final DeletionEvaluator deletions;
   private final RunningDeletions runningDeletions;
-  private final MergeLocks mergeLocks = new MergeLocks();
+  private final MergeLocks mergeLocks;
   private final MirrorEvaluator mirrors;
   private MutationEvaluator mutations;
   private MutationView mutation = new MutationView();
@@ -90,6 +90,7 @@ public final class Evaluator {
     this.clusterTimeMs = clusterTimeMs;
     this.onEntryOpened = onEntryOpened;
     loggedTimeMs = state.getLoggedTimeMs();
+    mergeLocks = new MergeLocks(loggedTimeMs);
     expiredThroughMs = state.getOutcomesExpiredThroughMs();
     lastSystemValueVersion = state.getLastSystemValueVersion();
     changes = new PendingChanges(entry, state.getNextSequence(), state.getMaxRetainedBytes() / 8);

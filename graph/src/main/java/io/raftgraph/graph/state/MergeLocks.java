@@ -31,6 +31,14 @@ final class MergeLocks {
   /** The commit ids of the late merges in the current request, by pattern. */
   private Map<Long, Long> lateCommitIds = new LinkedHashMap<>();
 
+  /** No lease of an earlier leader lasts beyond this time. */
+  private final long lostLeasesEndMs;
+
+  /** {@code loggedTimeMs} is that of the last entry of the earlier leaders. */
+  MergeLocks(long loggedTimeMs) {
+    lostLeasesEndMs = loggedTimeMs == 0 ? 0 : loggedTimeMs + LEASE_MS;
+  }
+
   void addLateMerge(MergeSearch search) {
     lateCommitIds.put(search.getPattern(), search.getCommitId());
   }
@@ -53,6 +61,11 @@ final class MergeLocks {
     }
   }
 
+  /** A later end results from a clock error, after which logged time was reset. */
+  private boolean mayHaveLostLease(long nowMs) {
+    return nowMs < lostLeasesEndMs && lostLeasesEndMs - nowMs <= LEASE_MS;
+  }
+
   /**
    * @throws RejectedException if the caller must roll back the request
    */
@@ -69,10 +82,14 @@ final class MergeLocks {
           // Of two holders that break each other's locks, the higher one goes on.
           case BREAK -> isHeldByOther && lease != null && lease.holder() > lock.getHolder();
           case RELEASE, UNRECOGNIZED -> !isOwn;
+          case PROBE -> isHeldByOther || mayHaveLostLease(nowMs);
           case ABANDON, NONE -> false;
         };
     if (isRefused) {
       throw new RejectedException(Rejection.LOCK_NOT_HELD);
+    }
+    if (lock.getAction() == MergeLock.Action.PROBE) {
+      return;
     }
     if (lease != null && lock.getAction() == MergeLock.Action.RELEASE) {
       releasedLeases.put(lock.getName(), lease);

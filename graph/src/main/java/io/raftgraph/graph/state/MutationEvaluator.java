@@ -76,7 +76,8 @@ final class MutationEvaluator {
     if (!mutation.cypherCondition.isEmpty() && mutation.kind != KindCase.DELETE_VERTEX) {
       MergeLock lock = mutation.cypherCondition.parseMessage(MergeLock.parser());
       mergeLocks.applyAction(lock, entry.loggedTimeMs());
-      if (lock.getAction() == MergeLock.Action.ABANDON) {
+      if (lock.getAction() == MergeLock.Action.ABANDON
+          || lock.getAction() == MergeLock.Action.PROBE) {
         results.addResult(Outcome.UNCHANGED, 0);
         return;
       }

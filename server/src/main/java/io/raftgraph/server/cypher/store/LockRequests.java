@@ -1,6 +1,5 @@
 package io.raftgraph.server.cypher.store;
 
-import io.raftgraph.cypher.graph.DataMapping;
 import io.raftgraph.cypher.graph.Mutation;
 import io.raftgraph.cypher.value.EdgeId;
 import io.raftgraph.graph.mutation.CypherConditions;
@@ -96,8 +95,8 @@ final class LockRequests {
   }
 
   /**
-   * Acquires the lock {@code name} at the sources of {@code edges}, and frees it in the same
-   * requests. Returns the first error. {@code holder} must be random.
+   * Tests whether the lock {@code name} is free at the sources of {@code edges}, and returns the
+   * first error. {@code holder} must be random.
    */
   static @Nullable ErrorDetail probeLock(
       NativeApi api, long holder, long name, Collection<EdgeId> edges) {
@@ -106,14 +105,10 @@ final class LockRequests {
     }
     LockRequests probe = new LockRequests(api, holder, new MergeSearches(0, List.of()));
     for (EdgeId edge : edges) {
-      // No edge has this key.
-      String key = DataMapping.GENERATED_KEY_PREFIX + Long.toHexString(holder);
-      Mutation.CheckEdge check =
-          new Mutation.CheckEdge(
-              new EdgeId(edge.source(), edge.label(), edge.target(), key),
-              new Mutation.ExpectedState(0, null));
-      probe.addCheck(probe.acquisitions, check, probe.createAction(name, MergeLock.Action.ACQUIRE));
-      probe.addCheck(probe.acquisitions, check, probe.createAction(name, MergeLock.Action.ABANDON));
+      probe.addCheck(
+          probe.acquisitions,
+          new Mutation.CheckEdge(edge, new Mutation.ExpectedState(0, null)),
+          probe.createAction(name, MergeLock.Action.PROBE));
     }
     return probe.acquireLocks();
   }
