@@ -21,6 +21,7 @@ Every figure below is from its entry, which has the machine, the load and the no
 | [rolling-upgrades](rolling-upgrades.md) | How do two releases share a cluster? | A feature level in the map, which each group logs; pinned formats | None of 50,774 operations failed through ten restarts |
 | [credential-witness](credential-witness.md) | Which nodes may vouch for their credentials? | Only those whose cache matches a digest that a reboot erases | Not measured |
 | [abandoned-histories](abandoned-histories.md) | How is an abandoned history kept from serving? | Fresh evidence of a majority, and files that count only within their epoch | Not measured |
+| [suspended-machines](suspended-machines.md) | How does a node notice that its clock stood still? | By a step of the wall clock, and at the fence by the age of the plan | Not measured |
 
 ## Failover and slow nodes
 
@@ -44,6 +45,7 @@ Every figure below is from its entry, which has the machine, the load and the no
 | [cheaper-writes](cheaper-writes.md) | Can a `production` write cost 100 µs? | Polls between cycles, and optional votes on claims | With both, the median from 19 to 7 ms on `box`; the CPU goal is missed |
 | [entry-interval](entry-interval.md) | Do fewer, larger entries pay? | A leader keeps its entry open for up to 3 ms. **Off by default** since [leader-claims](leader-claims.md) | 4 to 9% of the CPU; 1.7% in a later run, for 2.6 ms per write |
 | [write-latency](write-latency.md) | What delays a write near saturation? | A connection per loop, output before reads, and a higher priority for the WAL thread | Write p99 from 41 to 23 ms, by the first two |
+| [write-chain](write-chain.md) | Does a write need fewer legs? | No, shorter waits: a node is paced only while it is short of CPU time | Write p50 from 6.4 to 3.4 ms at 25,000 payments/s, for a third more CPU time |
 | [entry-compression](entry-compression.md) | How does an import write fewer bytes? | The leader compresses bulk entries with zstd. Extended by [packed-entries](packed-entries.md) | From 16.1 to 5.0 GB on disk; no CPU |
 | [packed-entries](packed-entries.md) | Can entries be smaller and cheaper to apply? | The store's layout, with a dictionary per entry | From 930 to 480 MB/s at 1.0M writes/s |
 | [schema](schema.md) | Where is a schema enforced, and how does it change online? | By each shard's leader, from its own log; a change first only watches | None in speed: it costs about 0.4 µs per write |
@@ -54,6 +56,7 @@ Every figure below is from its entry, which has the machine, the load and the no
 | [request-ids-in-an-outage](request-ids-in-an-outage.md) | How is an id checked while its home shard has no majority? | The remaining replicas answer; the rest has a proof | Not measured |
 | [erasure-and-updates](erasure-and-updates.md) | What happens to an edge that is updated during an erasure? | It is erased too | Not measured |
 | [delete-in-an-outage](delete-in-an-outage.md) | Can a plain delete cover an unreachable shard? | No; the entry has the argument | None |
+| [puts-during-deletes](puts-during-deletes.md) | How does a put that changes nothing learn of a delete in another shard? | It asks the target's shard | None: it costs such a put one round trip |
 
 ## Storage
 
@@ -138,6 +141,7 @@ Every figure below is from its entry, which has the machine, the load and the no
 | [kafka-connector](kafka-connector.md) | How do changes reach Kafka without a gap? | Tokens as offsets, and only starts that a restart repeats | JSON text copies 2.4 times as many records as maps |
 | [reconnect-storm](reconnect-storm.md) | Why did 300 reconnecting consumers never catch up? | Queued calls report that they wait and are cancelled; reads grow with the queue | From never to about 20 s |
 | [kafka-record-positions](kafka-record-positions.md) | How does a reader order records without exactly-once support? | Each record names its predecessor, and snapshots are held apart | Right in 3,000 seeded interleavings |
+| [filters-in-tokens](filters-in-tokens.md) | Where does a token name its filter? | In the field of a group's run, which released clients preserve | Not measured |
 
 ## Import, deletion and backup
 
@@ -171,6 +175,9 @@ Every figure below is from its entry, which has the machine, the load and the no
 | [rated-load](rated-load.md) | Which load does `box` rate for `production`, and what fails above it? | Dedicated index nodes, with `paid` in the index | 25,000/s is rated, by [three runs in a row](reports/box-0.4.0.md) on a quiet host; the target of 60,000 is missed |
 | [bad-days](bad-days.md) | Why do the scenarios with a disturbance miss their targets? | Moves and snapshot reads yield to live requests, and queued calls cause few routing requests | Adding nodes fails no request; at three times the load, 8,173 timely checks per second against 5,489 |
 | [catch-up-latency](catch-up-latency.md) | Why are writes late while a rack catches up? | Log pages for an index build yield to the loops, and the heap warm-up takes short steps | Late writes in the catch-up fell from 4% to 1% in two short runs at 30,000/s; a timer that bounds preemptions cost more than it gained |
+| [tail-latency](tail-latency.md) | Which writes and checks are late through a rack's loss, and why is repair no faster than replay? | Background reads yield, all loops repair at once, and leaderships return in steps | See the entry |
+| [replica-cpu](replica-cpu.md) | What does a replica node spend its CPU time on? | Frames bypass the pipeline, and mutations are batched across entries | 8 to 13% of the loops' time; the goal of half is missed |
+| [index-fallbacks](index-fallbacks.md) | How many reads may leave the index for the shards? | One bound for all of them | See the entry |
 | [load-visibility](load-visibility.md) | How do operators see and stop the cause of load? | A list of reads per loop, counters by principal, and bounded samples of vertices | None in speed: it costs 56 to 65 ns per read |
 | [background-scheduler](background-scheduler.md) | How does background work share a node? | One queue class, with a rate per use and priorities | Not measured |
 | [connection-limits](connection-limits.md) | What bounds connections without a token? | Caps from the descriptor limit and the heap, and a memory estimate for each | Not measured |
@@ -180,6 +187,7 @@ Every figure below is from its entry, which has the machine, the load and the no
 | Entry | Question | Choice | Gain |
 |---|---|---|---|
 | [client-and-generator](client-and-generator.md) | Can the public client drive the benchmark? | One event loop per client, and an encoded API | Not compared. A request costs 1.0 to 1.2 µs; the goal with 60 clients is missed |
+| [client-and-index-cost](client-and-index-cost.md) | What do a payment in the client and a check on the index cost? | Direct frames in the client, and runs in compact results | 30% fewer bytes per check; about 15% less CPU in the generator, against a goal of 50% |
 | [client-interfaces](client-interfaces.md) | Why do unary gRPC and HTTP cost more? | Convert JSON directly to and from bytes, and pace responses | HTTP from 2.50-2.57 to 1.67-2.40 times the Java client's server CPU |
 | [small-clients](small-clients.md) | Should a node hold results to save packets? | No; the prototype was **removed** | None: 14 to 27% fewer packets, but less CPU in only three of six pairs |
 | [python-client](python-client.md) | What shape has the Python client? | Dicts, converted by descriptors, on one asyncio implementation | Not compared with another design. It reaches 15,900 to 19,400 gets/s |
@@ -195,6 +203,7 @@ Every figure below is from its entry, which has the machine, the load and the no
 | [baseline](baseline.md) | What did the first complete build achieve? | Commit `508e577` is the baseline, and has no rated load | `9e916ee` served 1.3 times its steady load, best against best |
 | [roofline](roofline.md) | How far is the target load? | Keep only the attempts with a measured gain | A `production` payment costs about 480 µs, against a target of 200; packets and cycles are a third |
 | [time-breakdown](time-breakdown.md) | Where does the time go with 600M edges? | Into communication, so one node should answer a check | Not measured. Before the index, a payment cost 1,650 µs |
+| [box-at-full-load](box-at-full-load.md) | Where does the time go on `box` at 40,000 and 50,000 payments/s? | Into waits for paced loops, and into the rack's return | The tables before and after the changes |
 | [operations](operations.md) | Is any operation slow through any interface? | No change; the command line's start is the largest gap | None |
 | [peers](peers.md) | How does it compare with PostgreSQL, SOFAJRaft and etcd? | Search each system's highest rate on one machine | On six cores: 2.1 to 2.7 times PostgreSQL (1.3 to 1.5 with `production`), and 1.1 to 1.8 times SOFAJRaft; all targets are missed |
 
