@@ -10,6 +10,7 @@ import io.raftgraph.bulk.archive.restore.Standby;
 import io.raftgraph.bulk.archive.store.ObjectStore;
 import io.raftgraph.engine.archive.RestoreArea;
 import io.raftgraph.engine.runtime.Settings;
+import io.raftgraph.engine.wire.FeatureRange;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.protocol.v1.ErrorCode;
@@ -100,7 +101,8 @@ final class RestoreOperator {
       disk.losePower(scheduler.getRandom());
       target.getMachine(node.getId()).disk.restoreImage(disk.captureImage());
     }
-    return results.getFirst();
+    // The restore command founds the cluster at the level of its nodes.
+    return results.getFirst().toBuilder().setFeatureLevel(FeatureRange.SUPPORTED.max()).build();
   }
 
   private void runUnlessCrashed(Runnable step) {
