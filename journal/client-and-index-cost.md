@@ -109,11 +109,13 @@ Single runs on `box`, on a machine where other jobs shared the index nodes' core
 | Direct frames, runs, default inlining and trap limits | 40,000/s, 45 s with a rack's loss | 116 | 0.08; 2.5 |
 | The same with the other changes | 50,000/s, 45 s | 97 | 0.10; 2.9 |
 | Trap limits of 0, and nodes that answer in shorter cycles | 50,000/s, 15 s | 120 | 0.26; 4.5 |
+| The same, with cheaper replicas | 70,000/s, 30 s without a fault | 85 | 0.64; 7.5 |
 
 **The aim of a half is missed.** The part of gRPC and HTTP/2 fell from 19 to 6 µs, but a third of the time is per packet and wake-up, and grows when the nodes answer sooner.
 
 Wrong guess: that 2 ms of a write's latency were in the generator. The send delay is the time for which a due task waits for its thread, and a response waits about as long, so both together
-are 0.2 to 0.5 ms at the median. The 1 ms tick has no effect while a client sends less than 1,000 payments/s.
+are 0.2 to 0.5 ms at the median. The 1 ms tick has no effect while a client sends less than 1,000 payments/s. Above that it delays a payment by about 0.5 ms and lets payments share packets.
+At 70,000/s the request threads were 68 to 79% busy.
 
 At 50,000/s with a rack down, each of the two index nodes used 2.1 of its 4 cores at scale 0.01, and no check was late outside the second of the kill, also while the third node returned.
 Their CPU time per check fell by only about 4% of the reads' part. No Java method has more than 3.2% of their profile, and the largest are cache misses.
