@@ -224,7 +224,7 @@ final class CallDispatcher {
     Topology topology = tracker.getTopology();
     int shard = ShardRouting.getShard(call.vertexHash, topology.getShardCount());
     NodeConnection replica = router.selectReplica(call, topology, shard, call.attemptNode, nowMs);
-    if (replica != null) {
+    if (replica != null && !replica.readLatency.isStalled()) {
       call.isHedgedOnShards = true;
       sendCopy(call.createHedge(nowMs), replica, topology.getLeader(shard));
     }
@@ -313,6 +313,7 @@ final class CallDispatcher {
     call.attemptNode = node.nodeId;
     for (PendingCall read : call.reads) {
       read.attemptNode = node.nodeId;
+      read.usesIndex = true;
     }
     node.enqueueCall(call);
   }

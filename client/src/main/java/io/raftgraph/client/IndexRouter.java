@@ -59,12 +59,14 @@ final class IndexRouter {
     if (call.attemptNode == 0) {
       return rotation.selectNode(nowMs);
     }
-    if (nowMs >= call.indexDeadlineMs) {
-      return null;
-    }
     NodeConnection other = selectOtherConnection(call, nowMs);
     NodeConnection node = other != null ? other : rotation.selectNode(nowMs);
-    return node == null || node.readLatency.hasRefusedRecently(System.nanoTime()) ? null : node;
+    // The shards may be congested too, so a read that has failed there returns.
+    boolean triesShards =
+        call.usesIndex
+            && (nowMs >= call.indexDeadlineMs
+                || (node != null && node.readLatency.hasRefusedRecently(System.nanoTime())));
+    return triesShards ? null : node;
   }
 
   /** Returns an index node other than that of the last attempt of {@code call}, or null. */

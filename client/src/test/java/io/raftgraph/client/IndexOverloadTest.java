@@ -7,6 +7,7 @@ import io.raftgraph.protocol.v1.BatchCall;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.IndexedEdgeSchema;
 import io.raftgraph.protocol.v1.MultiReadRequest;
+import io.raftgraph.protocol.v1.MultiReadResponse;
 import io.raftgraph.protocol.v1.ReadRequest;
 import io.raftgraph.protocol.v1.ReadResult;
 import io.raftgraph.protocol.v1.Step;
@@ -14,6 +15,7 @@ import io.raftgraph.protocol.v1.TraversalIndexSchema;
 import io.raftgraph.protocol.v1.TraverseRequest;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -79,6 +81,21 @@ class IndexOverloadTest {
     assertThat(nodes.connectClient(builder -> builder).multiRead(CHECK).getResultsList())
         .hasSize(2)
         .allMatch(ReadResult::hasTraverse);
+  }
+
+  @Test
+  void readsThatTheShardsRefuseReturnToTheIndex() {
+    nodes.setIndexNodes(DECLARATION, 3);
+    nodes.forEachNode(node -> node.responder = call -> FakeNode.createFailure(ErrorCode.OVERLOADED));
+    CompletableFuture<MultiReadResponse> response =
+        nodes.connectClient(builder -> builder).multiReadAsync(CHECK);
+    // The backoff of this many attempts exceeds a second.
+    await()
+        .atMost(Duration.ofSeconds(20))
+        .until(() -> nodes.getCalls().stream().filter(BatchCall::hasTraverse).count() >= 12);
+    nodes.getNode(3).responder = nodes.getNode(3)::createSuccess;
+
+    assertThat(response.join().getResultsList()).hasSize(2).allMatch(ReadResult::hasTraverse);
   }
 
   @Test

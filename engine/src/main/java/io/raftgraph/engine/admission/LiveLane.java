@@ -32,9 +32,23 @@ final class LiveLane {
   private static final int READS_PER_WRITE = 3;
   private static final int REQUESTS_PER_RETRY = 16;
 
+  /**
+   * A reduced window lets a write start at least this often. So few writes are a small part of the
+   * loop's work, and their retries would cost more. The least window alone admits only 160 a second
+   * if each waits 200 ms for other nodes. See journal/fleet.md.
+   */
+  private static final long MAX_WRITE_INTERVAL_NS = TimeUnit.MICROSECONDS.toNanos(625);
+
+  /** Covers the writes that arrive while the loop is preempted. */
+  static final int WRITE_BURST_COUNT = 100;
+
   private final LiveWindow window;
   private final ActiveCount activeReads = new ActiveCount(ActiveCount.EPOCH_NS);
   private final ActiveCount activeWrites = new ActiveCount(ActiveCount.EPOCH_NS);
+
+  /** The writes that started beyond a reduced window, and so take no slot from reads. */
+  private final ActiveCount extraWrites = new ActiveCount(ActiveCount.EPOCH_NS);
+
   private final RankedQueue reads = new RankedQueue();
   private final RankedQueue writes = new RankedQueue();
   private final ArrayDeque<ScheduledRequest> lateRequests = new ArrayDeque<>();
@@ -42,6 +56,10 @@ final class LiveLane {
   private final Consumer<ScheduledRequest> onWaitExceeded = this::deferLateRequest;
   private long nowNs;
   private long sheddingEndNs;
+
+  /** From this time, a write may start beyond a reduced window. */
+  private long nextExtraWriteNs = Long.MIN_VALUE;
+
   private int readsSinceWrite;
   private int startsSinceRetry;
 
@@ -116,7 +134,8 @@ final class LiveLane {
         && (startsSinceRetry >= REQUESTS_PER_RETRY
             || (queue == null
                 && lateRequests.isEmpty()
-                && countActiveRequests() < window.getRetrySize()))) {
+                && (countActiveRequests() < window.getRetrySize()
+                    || (retries.element().isWrite && isExtraWriteDue()))))) {
       startsSinceRetry = -1;
       return retries.remove();
     }
@@ -146,11 +165,15 @@ final class LiveLane {
 
   private boolean hasFreeSlot(boolean isWrite) {
     if (window.isReduced()) {
-      return countActiveRequests() < window.getSize();
+      return countActiveRequests() < window.getSize() || (isWrite && isExtraWriteDue());
     }
     return isWrite
         ? activeWrites.getCount(nowNs) < WRITE_ALLOWANCE_FACTOR * window.getMaxSize()
         : activeReads.getCount(nowNs) < window.getMaxSize();
+  }
+
+  private boolean isExtraWriteDue() {
+    return nowNs >= nextExtraWriteNs;
   }
 
   private int countActiveRequests() {
@@ -158,7 +181,16 @@ final class LiveLane {
   }
 
   private void activateRequest(ScheduledRequest request) {
-    (request.isWrite ? activeWrites : activeReads).addRequest(request, nowNs);
+    if (request.isWrite) {
+      boolean isExtra = window.isReduced() && countActiveRequests() >= window.getSize();
+      (isExtra ? extraWrites : activeWrites).addRequest(request, nowNs);
+      nextExtraWriteNs =
+          Math.clamp(
+                  nextExtraWriteNs, nowNs - (WRITE_BURST_COUNT - 1) * MAX_WRITE_INTERVAL_NS, nowNs)
+              + MAX_WRITE_INTERVAL_NS;
+    } else {
+      activeReads.addRequest(request, nowNs);
+    }
     startsSinceRetry = Math.min(startsSinceRetry + 1, REQUESTS_PER_RETRY);
     window.recordActiveCount(countActiveRequests());
   }

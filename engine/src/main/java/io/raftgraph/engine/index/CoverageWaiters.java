@@ -20,6 +20,12 @@ final class CoverageWaiters {
   /** With two round trips, the time after which reads start without the shards that are late. */
   private static final long ROUND_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(20);
 
+  /**
+   * The same on a node that holds requests back. Most reads need the late shards, and each that starts
+   * early runs twice.
+   */
+  private static final long SATURATED_ROUND_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(150);
+
   /** A longer measurement comes from a stall. */
   private static final long MAX_ROUND_TRIP_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
@@ -47,7 +53,10 @@ final class CoverageWaiters {
   }
 
   void awaitRound(long round, Runnable task) {
-    long timeoutNs = ROUND_TIMEOUT_NS + 2 * Math.min(live.getRoundTripNs(), MAX_ROUND_TRIP_NS);
+    boolean isSaturated = loop.getNode().getLoad().isOverloaded(loop.getNowNs());
+    long timeoutNs =
+        (isSaturated ? SATURATED_ROUND_TIMEOUT_NS : ROUND_TIMEOUT_NS)
+            + 2 * Math.min(live.getRoundTripNs(), MAX_ROUND_TRIP_NS);
     roundWaiters.add(new RoundWaiter(round, loop.getNowNs() + timeoutNs, task));
     if (roundWaiters.size() == 1) {
       requestCheck();

@@ -30,6 +30,9 @@ public final class PeerHealth {
   /** Outlasts the smoothing of the round trips, which still show an overload that has ended. */
   private static final long SATURATION_MEMORY_NS = TimeUnit.SECONDS.toNanos(1);
 
+  /** Above the shortest round trip. Well below the time for which a read waits for an index. */
+  private static final long CONGESTED_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(40);
+
   private static final int DELAY_SMOOTHING_DIVISOR = 8;
 
   /** Shorter slow periods are common on shared machines, and need no operator. */
@@ -47,7 +50,6 @@ public final class PeerHealth {
   /** When this node became slow, or {@link PeerRecord#NEVER} while it is healthy. */
   private volatile long slowSinceNs = PeerRecord.NEVER;
 
-  private volatile long queueingDelayNs;
   private long smoothedDelayNs;
   private volatile long longDelayTimeNs = PeerRecord.NEVER;
   private volatile double peakRatio;
@@ -79,13 +81,12 @@ public final class PeerHealth {
     return record == null ? 0 : record.latencyNs;
   }
 
-  /** Returns the time that a round trip to the median peer spends in queues and on busy loops. */
-  public long getQueueingDelayNs() {
-    return queueingDelayNs;
-  }
-
-  void setQueueingDelayNs(long delayNs) {
-    queueingDelayNs = delayNs;
+  /** Returns whether messages to {@code nodeId} wait in queues, of the network or of its loops. */
+  public boolean isCongested(int nodeId) {
+    PeerRecord record = findRecord(nodeId);
+    // The samples of one slow node are capped, so its delay can look short.
+    return (record != null && record.getQueueingDelayNs() >= CONGESTED_DELAY_NS)
+        || (getState(nodeId) != State.HEALTHY && isSaturated(nodeId));
   }
 
   /** Returns for how long {@code nodeId} has answered no probe, without this node's own pauses. */

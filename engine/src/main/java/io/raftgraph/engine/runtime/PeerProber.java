@@ -190,8 +190,6 @@ final class PeerProber implements Topology.Listener {
             .toList();
     if (!reporters.isEmpty()) {
       referenceNs = (long) computeLowerMedian(reporters, peer -> peer.latencyNs);
-      health.setQueueingDelayNs(
-          (long) computeLowerMedian(reporters, PeerRecord::getQueueingDelayNs));
     }
     load.setPeerReports(reporters.stream().map(peer -> peer.load).toList());
     tolerance =

@@ -64,7 +64,7 @@ final class PeerRecord {
   private boolean isAwaitingReply;
   private volatile long unansweredNs;
   private long coldUntilNs;
-  private long minRoundTripNs = Long.MAX_VALUE;
+  private volatile long minRoundTripNs = Long.MAX_VALUE;
 
   /** The first and the last tick at which the peer was up, since its last absence. */
   private volatile long upSinceNs;
@@ -121,7 +121,8 @@ final class PeerRecord {
     // A later time is that of an earlier process.
     if (sentNs <= nowNs && sentNs > answeredProbeTimeNs) {
       answeredProbeTimeNs = sentNs;
-      minRoundTripNs = Math.min(minRoundTripNs, nowNs - sentNs);
+      long previousNs = minRoundTripNs;
+      minRoundTripNs = Math.min(previousNs, nowNs - sentNs);
     }
     if (pendingProbes.remove(sentNs)) {
       addSample(sentNs, Math.min(nowNs - sentNs, computeMaxSampleNs(referenceNs)));

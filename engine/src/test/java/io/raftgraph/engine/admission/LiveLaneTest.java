@@ -67,6 +67,10 @@ class LiveLaneTest {
     runPeriods(40, 8);
     submitReads(window.getSize() + 1);
     advanceTime(LiveLane.MAX_LIVE_WAIT_NS + 1);
+    // These use up the least rate of writes.
+    for (int count = 0; count < LiveLane.WRITE_BURST_COUNT; count++) {
+      submitRequest(LIVE, 1, true);
+    }
     for (int rank = 1; rank <= 63; rank++) {
       submitRequest(LIVE, rank, false);
       submitRequest(LIVE, rank, true);
@@ -80,6 +84,22 @@ class LiveLaneTest {
     assertThat(activeRequests).hasSize(window.getSize()).allMatch(request -> request.rank > 35);
     assertThat(activeRequests).filteredOn(request -> request.isWrite).hasSizeBetween(7, 8);
     assertThat(activeRequests).filteredOn(request -> request.priority == DEFERRED).hasSize(2);
+  }
+
+  @Test
+  void leastWindowStartsAThousandSlowWritesPerSecondButNotTenThousand() {
+    runPeriods(40, 8);
+    for (int millisecond = 0; millisecond < 1000; millisecond++) {
+      advanceTime(MILLISECOND_NS);
+      assertThat(lane.tryActivate(createWrite())).isTrue();
+    }
+
+    int startCount = 0;
+    for (int count = 0; count < 10_000; count++) {
+      advanceTime(count % 10 == 0 ? MILLISECOND_NS : 0);
+      startCount += lane.tryActivate(createWrite()) ? 1 : 0;
+    }
+    assertThat(startCount).isBetween(1500, 2200);
   }
 
   @Test
@@ -149,6 +169,12 @@ class LiveLaneTest {
       lane.addRequest(request);
     }
     return request;
+  }
+
+  private FakeRequest createWrite() {
+    FakeRequest write = new FakeRequest(activeRequests, LIVE, 1, nowNs);
+    write.isWrite = true;
+    return write;
   }
 
   private void finishRequests() {

@@ -239,6 +239,19 @@ final class IndexFallbackTest {
   }
 
   @Test
+  void windowShrinksForOneCongestedNodeOnlyIfAMajorityNeedsIt() {
+    cluster.setNetworkDelay(2, Duration.ofMillis(15));
+    IntStream.of(1, 3).forEach(node -> cluster.setNetworkDelay(node, Duration.ofMillis(10)));
+    IntStream.rangeClosed(1, 3).forEach(cluster::resetConnections);
+    cluster.runFor(Duration.ofSeconds(2));
+    cluster.setNetworkDelay(2, Duration.ofMillis(80));
+    assertThat(countRefusalsWithoutIndex()).isZero();
+
+    cluster.crashNode(3, Duration.ofMinutes(1));
+    assertThat(countRefusalsWithoutIndex()).isGreaterThan(1920);
+  }
+
+  @Test
   void indexNodeWithASlowLinkIsNotAdvertised() {
     cluster.setNetworkDelay(INDEX_NODE, Duration.ofMillis(300));
     cluster.runUntil(() -> !listReadyIndexNodes().contains(INDEX_NODE));

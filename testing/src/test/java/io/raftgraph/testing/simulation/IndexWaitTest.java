@@ -2,6 +2,9 @@ package io.raftgraph.testing.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.raftgraph.protocol.v1.Step;
+import io.raftgraph.protocol.v1.TraverseRequest;
+import io.raftgraph.protocol.v1.TraverseResponse;
 import io.raftgraph.protocol.v1.VertexId;
 import java.time.Duration;
 import java.util.List;
@@ -24,6 +27,29 @@ class IndexWaitTest {
 
       assertThat(result.getLatencyMs(0.95)).isBetween(ROUND_TRIP_MS, 1.4 * ROUND_TRIP_MS);
       assertThat(result.retryCount()).isLessThan(result.sortedLatenciesNs().size() / 50);
+    }
+  }
+
+  @Test
+  void overloadedNodeWaitsForASlowVoterInsteadOfRunningAReadTwice() {
+    try (IndexedCluster indexed = new IndexedCluster(Map.of())) {
+      BlockingCluster cluster = indexed.cluster;
+      indexed.applySchema(IndexedCluster.SCHEMA);
+      cluster.crashNode(3, Duration.ofMinutes(1));
+      cluster.runFor(Duration.ofSeconds(3));
+      indexed.getLoop().getNode().getLoad().recordOverload(indexed.getLoop().getNowNs());
+      cluster.pauseNode(2, Duration.ofMillis(100));
+
+      String label = IndexedCluster.SCHEMA.getEdgesMap().keySet().iterator().next();
+      TraverseRequest request =
+          TraverseRequest.newBuilder()
+              .addStart(BlockingCluster.findVertex("account", 0))
+              .addSteps(Step.newBuilder().addLabels(label))
+              .build();
+      var _ = cluster.call(IndexedCluster.INDEX_NODE, request, TraverseResponse.parser());
+
+      assertThat(indexed.getQueryCount("answers")).isOne();
+      assertThat(indexed.getQueryCount("retries")).isZero();
     }
   }
 
