@@ -310,3 +310,5 @@ The smallest cluster that answers this is that of the fourth series. It runs onc
 |---|---|
 | Six index nodes of 6 cores, and 21 replica nodes | A node would hold up to ten replicas: about 14 GB of snapshots in 16 GiB of memory, and with their logs all of its disk |
 | Six index nodes of 4 cores, with `--schema index` | An estimated 10.9 GB of index and the heap leave no slack in 16 GiB. Each card's payments would come from a shard, and still pass the index node's link |
+
+Requests failed in that run, and their causes were fixed while it went on unchanged. So one question remains, for five minutes on the same cluster and data: do they still fail with those fixes?

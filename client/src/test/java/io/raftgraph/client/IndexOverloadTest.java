@@ -86,7 +86,8 @@ class IndexOverloadTest {
   @Test
   void readsThatTheShardsRefuseReturnToTheIndex() {
     nodes.setIndexNodes(DECLARATION, 3);
-    nodes.forEachNode(node -> node.responder = call -> FakeNode.createFailure(ErrorCode.OVERLOADED));
+    nodes.forEachNode(
+        node -> node.responder = call -> FakeNode.createFailure(ErrorCode.OVERLOADED));
     CompletableFuture<MultiReadResponse> response =
         nodes.connectClient(builder -> builder).multiReadAsync(CHECK);
     // The backoff of this many attempts exceeds a second.

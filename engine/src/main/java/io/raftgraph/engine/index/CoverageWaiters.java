@@ -21,8 +21,8 @@ final class CoverageWaiters {
   private static final long ROUND_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(20);
 
   /**
-   * The same on a node that holds requests back. Most reads need the late shards, and each that starts
-   * early runs twice.
+   * The same on a node that holds requests back. Most reads need the late shards, and each that
+   * starts early runs twice.
    */
   private static final long SATURATED_ROUND_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(150);
 
