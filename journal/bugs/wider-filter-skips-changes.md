@@ -5,3 +5,4 @@
 - Cause: Tokens named no filter.
 - Fix: [They carry its digest](../filters-in-tokens.md), and another filter gets `CONDITION_FAILED` unless the request has `update_filter`.
 - Test: `OpenStreamIssueTest.widerFilterIsRefusedUnlessItIsAnUpdate`, `tokenOfASnapshotRowNamesTheFilter`.
+- Second find: An independent tester (model) showed that the first fix missed the tokens of a group, and read that it missed streams from before the finalization (`tokensOfAGroupNameItsFilter`, `openStreamNamesItsFilterAfterTheFinalization`).

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param catchUpPinId after the rows of a snapshot and until the stream has caught up, the pin that
  *     retains the log; otherwise 0
  * @param run in a consumer group, the number of the snapshot that the shard's owner opened before
- *     this position; outside one, a digest of the stream's filter; otherwise 0
+ *     this position; otherwise 0. With a filter, the high bits have its digest
  */
 public record ResumeToken(
     long historyId,

@@ -18,6 +18,11 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import io.raftgraph.protocol.v1.FinalizeUpgradeRequest;
+import io.raftgraph.protocol.v1.JoinGroupResponse;
+import io.raftgraph.protocol.v1.StreamFilter;
 
 /** The filter of a token, and the errors of a group member's calls. */
 final class OpenStreamIssueTest {
@@ -63,6 +68,46 @@ final class OpenStreamIssueTest {
         .isEqualTo(ErrorCode.CONDITION_FAILED);
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"EARLIEST", "SNAPSHOT"})
+  void tokensOfAGroupNameItsFilter(From from) {
+    streams.putVertex("dropped");
+    JoinGroupResponse assignments =
+        streams.joinGroup(
+            JoinGroupRequest.newBuilder()
+                .setGroup(GROUP)
+                .setMemberId("first")
+                .setFrom(from)
+                .setFilter(StreamFilter.newBuilder().addLabels("card"))
+                .build());
+    var claim = ScriptedStreams.createClaim(GROUP, assignments);
+    String delivered = readToken(claim.clone().setFrom(from), "card");
+    streams.acknowledgeToken(claim, delivered);
+    String stored = streams.describeGroup(GROUP).getShards(0).getToken();
+    String continued = readToken(SubscribeRequest.newBuilder().setToken(delivered), "card");
+
+    assertThat(stored).isEqualTo(delivered);
+    assertThat(List.of(delivered, continued)).allMatch(this::isRefusedWithoutAFilter);
+    assertThat(readToken(claim.setToken(delivered), "card")).isNotEmpty();
+  }
+
+  @Test
+  void openStreamNamesItsFilterAfterTheFinalization() {
+    try (ScriptedStreams old = new ScriptedStreams(3, Map.of(), 1)) {
+      Machine machine = old.findFollower();
+      RecordingSubscriber stream =
+          new RecordingSubscriber(
+              machine, SubscribeRequest.newBuilder().setFrom(From.EARLIEST).addLabels("card"));
+      old.scheduler.runFor(Scheduler.SECOND_NS);
+      old.runUntil(
+          BlockingCluster.send(machine, FinalizeUpgradeRequest.getDefaultInstance(), false)::isDone);
+      old.scheduler.runFor(3 * Scheduler.SECOND_NS);
+
+      SubscribeRequest.Builder wider = SubscribeRequest.newBuilder().setToken(stream.getToken());
+      assertThat(old.readToEnd(wider).error.getCode()).isEqualTo(ErrorCode.CONDITION_FAILED);
+    }
+  }
+
   @Test
   void joinThatIsReportedAsNotAppliedAddsNoMember() {
     streams.joinGroup(GROUP, "first", From.EARLIEST);
@@ -95,6 +140,11 @@ final class OpenStreamIssueTest {
             .setEpoch(claim.getEpoch())
             .setToken(streams.readToEnd(claim).getToken())
             .build());
+  }
+
+  private boolean isRefusedWithoutAFilter(String token) {
+    return streams.readToEnd(SubscribeRequest.newBuilder().setToken(token)).error.getCode()
+        == ErrorCode.CONDITION_FAILED;
   }
 
   private String readToken(SubscribeRequest.Builder request, String... labels) {

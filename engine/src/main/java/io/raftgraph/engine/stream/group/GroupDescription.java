@@ -17,6 +17,7 @@ import io.raftgraph.protocol.v1.DescribeGroupResponse;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.wire.WireReader;
+import org.jspecify.annotations.Nullable;
 import java.util.function.Consumer;
 
 /** Collects one {@link DescribeGroupResponse} from the leaders of all shards. */
@@ -83,8 +84,16 @@ final class GroupDescription {
             counter.succeed();
           };
       new GroupPositionCalls(loop, group, shard, 0, onFailure)
-          .readPosition(definition, start -> measureLag(row.setToken(start.getToken()), onFailure));
+          .readPosition(definition, start -> measureLag(row.setToken(bindFilter(start.getToken(), filter)), onFailure));
     }
+  }
+
+  private String bindFilter(String token, @Nullable GroupFilter filter) {
+    return token.isEmpty() || filter == null
+        ? token
+        : TokenFilters.bindFilter(
+                ResumeToken.decode(token), filter, loop.getTopology().getFeatureLevel())
+            .encode();
   }
 
   private void measureLag(

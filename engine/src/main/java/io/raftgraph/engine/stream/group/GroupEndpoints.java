@@ -166,7 +166,7 @@ public final class GroupEndpoints {
             .setKind(PositionCommand.Kind.ACKNOWLEDGE)
             .setGroup(request.getGroup())
             .setEpoch(request.getEpoch())
-            .setArgument(GroupPosition.createStart(token))
+            .setArgument(GroupPosition.createStart(TokenFilters.removeDigest(token)))
             .build();
     StreamCalls.sendChange(
         loop,

@@ -85,6 +85,9 @@ public final class Subscription {
   /** The {@link ResumeToken#run} of the start, which every token of this stream repeats. */
   private long run;
 
+  /** Whether the stream began before the feature level at which tokens name their filter. */
+  private boolean isFilterUnbound;
+
   private long nextIndex;
   private long heartbeatDeadlineNs;
   private long liveDeadlineNs;
@@ -312,8 +315,9 @@ public final class Subscription {
   }
 
   private void startAt(ResumeToken resolvedStart, ChangeFilter filter, long endSequence) {
-    ResumeToken start =
-        TokenFilters.bindFilter(resolvedStart, request, loop.getTopology().getFeatureLevel());
+    int featureLevel = loop.getTopology().getFeatureLevel();
+    isFilterUnbound = featureLevel < TokenFilters.MIN_FEATURE_LEVEL;
+    ResumeToken start = TokenFilters.bindFilter(resolvedStart, request, featureLevel);
     options =
         new FetchOptions(
             filter,
@@ -501,6 +505,10 @@ public final class Subscription {
   }
 
   private Slice encodeBatch(StreamBatch.Type type, Slice items, ResumeToken token) {
+    if (isFilterUnbound && loop.getTopology().getFeatureLevel() >= TokenFilters.MIN_FEATURE_LEVEL) {
+      isFilterUnbound = false;
+      run = TokenFilters.bindFilter(token.withRun(run), request, TokenFilters.MIN_FEATURE_LEVEL).run();
+    }
     long pinId = pinnedStart == null ? 0 : SnapshotPin.getId(pinnedStart);
     return service.encodeBatch(type, items, token.withCatchUpPin(pinId).withRun(run));
   }
