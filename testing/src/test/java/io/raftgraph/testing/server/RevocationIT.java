@@ -21,6 +21,8 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import io.raftgraph.protocol.Errors;
+import io.raftgraph.protocol.RaftGraphException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -351,11 +353,19 @@ class RevocationIT {
   }
 
   private static String createToken(TestCluster cluster, String name, AccessRole role) {
-    return cluster
-        .getClient()
-        .call(
-            CredentialServiceGrpc.getCreateCredentialMethod(),
-            CreateCredentialRequest.newBuilder().setName(name).addRoles(role).build())
+    CreateCredentialRequest request =
+        CreateCredentialRequest.newBuilder().setName(name).addRoles(role).build();
+    // Runs on this thread, so that the caller uses the token at once.
+    return await()
+        .atMost(TestCluster.TIMEOUT)
+        .pollInSameThread()
+        .pollDelay(Duration.ZERO)
+        .ignoreExceptionsMatching(
+            failure -> failure instanceof RaftGraphException e && Errors.isTransient(e.getCode()))
+        .until(
+            () ->
+                cluster.getClient().call(CredentialServiceGrpc.getCreateCredentialMethod(), request),
+            _ -> true)
         .getToken();
   }
 

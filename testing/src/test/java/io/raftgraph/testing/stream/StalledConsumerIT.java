@@ -64,6 +64,8 @@ class StalledConsumerIT {
                     .addJvmOptions(
                         List.of("-XX:NativeMemoryTracking=summary", "-XX:MarkSweepDeadRatio=0"))
                     .putSetting("stream.cache.size", "4MiB")
+                    // Otherwise an election on a slow machine ends the streams that are measured.
+                    .putSetting("stream.lag.max", "10m")
                     .putSetting("checkpoint.log.size", "1GiB"));
   }
 
