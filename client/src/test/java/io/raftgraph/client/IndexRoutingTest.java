@@ -29,6 +29,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -244,6 +245,15 @@ class IndexRoutingTest {
 
     List<String> answeredLabels = new ArrayList<>();
     AtomicInteger checkCount = new AtomicInteger();
+    // Only a discarded copy has a timeout that is so far below the client's.
+    Supplier<List<String>> copiedLabels =
+        () ->
+            nodes.getNode(3).getCalls().stream()
+                .filter(BatchCall::hasMultiRead)
+                .map(call -> call.getMultiRead().getReads(0).getTraverse())
+                .filter(read -> read.getTimeoutMs() <= 1000)
+                .map(read -> read.getSteps(0).getLabels(0))
+                .toList();
     await()
         .atMost(TIMEOUT)
         .pollInterval(Duration.ofMillis(5))
@@ -254,9 +264,10 @@ class IndexRoutingTest {
               if (response.getResultsList().stream().allMatch(ReadResult::hasTraverse)) {
                 answeredLabels.add(label);
               }
-              return answeredLabels.stream().filter(name -> hasReceivedLabel(3, name)).count()
-                  >= 10;
+              return copiedLabels.get().size() >= 10;
             });
+
+    assertThat(answeredLabels).containsAll(copiedLabels.get());
   }
 
   @Test

@@ -6,18 +6,19 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Finds the members of a plan that may be fenced because the plan was a mistake: from their start
- * of the plan until their fence, a majority of the nodes outside it had no outage of 3 s.
+ * Finds the members of a plan that may be fenced because the plan was a mistake: from the first
+ * start of the plan until their fence, a majority of the nodes outside it had no outage of 3 s.
  */
 final class CutOffMajorities {
   private static final long SAMPLE_INTERVAL_NS = 100 * Scheduler.MILLISECOND_NS;
   private static final long MIN_OUTAGE_NS = 3 * Scheduler.SECOND_NS;
 
-  /** {@code hasMajority} is that of the last sample at which the process was not fenced. */
-  private record ServingPeriod(long planId, long startNs, boolean hasMajority) {}
-
   private final SimulatedCluster cluster;
-  private final Map<SimulatedProcess, ServingPeriod> periods = new HashMap<>();
+  private final Map<Long, Long> startTimesNsByPlan = new HashMap<>();
+
+  /** The result of the last sample at which each process was not fenced. */
+  private final Map<SimulatedProcess, Boolean> hasMajorityByProcess = new HashMap<>();
+
   private final Map<Machine, Long> lastRunningTimesNs = new HashMap<>();
   private final Map<Machine, Long> outageEndTimesNs = new HashMap<>();
 
@@ -41,25 +42,21 @@ final class CutOffMajorities {
   }
 
   boolean explainsFence(Machine machine) {
-    ServingPeriod period = periods.get(machine.process);
     return machine.process != null
-        && period != null
-        && period.hasMajority
+        && hasMajorityByProcess.getOrDefault(machine.process, false)
         && machine.process.getEngine().getNode().listProblems().stream()
             .anyMatch(problem -> problem.getDescription().contains("were only cut off"));
   }
 
   private void recordServing(SimulatedProcess process, long nowNs) {
-    long planId = process.getTopology().getPlanId();
-    ServingPeriod period = periods.get(process);
-    long startNs = period != null && period.planId == planId ? period.startNs : nowNs;
+    long startNs =
+        startTimesNsByPlan.computeIfAbsent(process.getTopology().getPlanId(), _ -> nowNs);
     ClusterMap map = process.getTopology().getClusterMap();
     long runningCount =
         cluster.getMachines().stream()
             .filter(other -> !RecoveryPlans.getPlan(map).getMembersList().contains(other.nodeId))
             .filter(other -> outageEndTimesNs.getOrDefault(other, -1L) < startNs)
             .count();
-    periods.put(
-        process, new ServingPeriod(planId, startNs, 2 * runningCount > map.getNodesCount()));
+    hasMajorityByProcess.put(process, 2 * runningCount > map.getNodesCount());
   }
 }

@@ -29,6 +29,10 @@ final class SimulatedConsumer {
 
   private @Nullable StreamBatch lastBatch;
   private boolean inSnapshot;
+
+  /** Whether {@link #lastBatch} is of an earlier stream, which may have had another filter. */
+  private boolean isRewound;
+
   private StreamRecord record;
   private @Nullable SimulatedSubscription connection;
   private boolean disrupting = true;
@@ -109,16 +113,12 @@ final class SimulatedConsumer {
   }
 
   private void rewindTo(StreamBatch batch) {
-    // The token may be of an earlier stream, with another filter.
     record =
         history.beginStream(
-            record.getRequest().toBuilder()
-                .clearFrom()
-                .setToken(batch.getToken())
-                .setUpdateFilter(true)
-                .build());
+            record.getRequest().toBuilder().clearFrom().setToken(batch.getToken()).build());
     record.addBatch(StreamBatch.newBuilder().setLastSequence(batch.getLastSequence()).build());
     lastBatch = batch;
+    isRewound = true;
     inSnapshot = false;
     reconnect();
   }
@@ -142,7 +142,7 @@ final class SimulatedConsumer {
     }
     SubscribeRequest.Builder request = record.getRequest().toBuilder();
     if (lastBatch != null) {
-      request.clearFrom().setToken(lastBatch.getToken());
+      request.clearFrom().setToken(lastBatch.getToken()).setUpdateFilter(isRewound);
     }
     connection = new SimulatedSubscription(scheduler, process, this::receiveBatch, this::reconnect);
     connection.subscribe(request.build());
@@ -181,6 +181,7 @@ final class SimulatedConsumer {
       reconnect();
     } else {
       lastBatch = batch;
+      isRewound = false;
       inSnapshot =
           (inSnapshot || batch.getType() == StreamBatch.Type.SNAPSHOT_BEGIN)
               && batch.getType() != StreamBatch.Type.SNAPSHOT_END;

@@ -6,6 +6,8 @@ import static org.awaitility.Awaitility.await;
 
 import io.raftgraph.cli.cluster.ClusterInitializer;
 import io.raftgraph.cli.common.ClientCredentials;
+import io.raftgraph.protocol.Errors;
+import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.AccessRole;
 import io.raftgraph.protocol.v1.CreateCredentialRequest;
 import io.raftgraph.protocol.v1.CredentialServiceGrpc;
@@ -21,8 +23,6 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import io.raftgraph.protocol.Errors;
-import io.raftgraph.protocol.RaftGraphException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -364,7 +364,9 @@ class RevocationIT {
             failure -> failure instanceof RaftGraphException e && Errors.isTransient(e.getCode()))
         .until(
             () ->
-                cluster.getClient().call(CredentialServiceGrpc.getCreateCredentialMethod(), request),
+                cluster
+                    .getClient()
+                    .call(CredentialServiceGrpc.getCreateCredentialMethod(), request),
             _ -> true)
         .getToken();
   }

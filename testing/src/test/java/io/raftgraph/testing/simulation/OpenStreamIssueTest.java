@@ -9,8 +9,11 @@ import io.raftgraph.protocol.v1.Change;
 import io.raftgraph.protocol.v1.DescribeGroupResponse;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
+import io.raftgraph.protocol.v1.FinalizeUpgradeRequest;
 import io.raftgraph.protocol.v1.JoinGroupRequest;
+import io.raftgraph.protocol.v1.JoinGroupResponse;
 import io.raftgraph.protocol.v1.LeaveGroupRequest;
+import io.raftgraph.protocol.v1.StreamFilter;
 import io.raftgraph.protocol.v1.SubscribeRequest;
 import io.raftgraph.protocol.v1.SubscribeRequest.From;
 import java.util.List;
@@ -20,9 +23,6 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import io.raftgraph.protocol.v1.FinalizeUpgradeRequest;
-import io.raftgraph.protocol.v1.JoinGroupResponse;
-import io.raftgraph.protocol.v1.StreamFilter;
 
 /** The filter of a token, and the errors of a group member's calls. */
 final class OpenStreamIssueTest {
@@ -100,7 +100,8 @@ final class OpenStreamIssueTest {
               machine, SubscribeRequest.newBuilder().setFrom(From.EARLIEST).addLabels("card"));
       old.scheduler.runFor(Scheduler.SECOND_NS);
       old.runUntil(
-          BlockingCluster.send(machine, FinalizeUpgradeRequest.getDefaultInstance(), false)::isDone);
+          BlockingCluster.send(machine, FinalizeUpgradeRequest.getDefaultInstance(), false)
+              ::isDone);
       old.scheduler.runFor(3 * Scheduler.SECOND_NS);
 
       SubscribeRequest.Builder wider = SubscribeRequest.newBuilder().setToken(stream.getToken());

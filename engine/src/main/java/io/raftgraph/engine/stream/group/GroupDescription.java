@@ -17,8 +17,8 @@ import io.raftgraph.protocol.v1.DescribeGroupResponse;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.wire.WireReader;
-import org.jspecify.annotations.Nullable;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Collects one {@link DescribeGroupResponse} from the leaders of all shards. */
 final class GroupDescription {
@@ -84,7 +84,9 @@ final class GroupDescription {
             counter.succeed();
           };
       new GroupPositionCalls(loop, group, shard, 0, onFailure)
-          .readPosition(definition, start -> measureLag(row.setToken(bindFilter(start.getToken(), filter)), onFailure));
+          .readPosition(
+              definition,
+              start -> measureLag(row.setToken(bindFilter(start.getToken(), filter)), onFailure));
     }
   }
 

@@ -507,7 +507,9 @@ public final class Subscription {
   private Slice encodeBatch(StreamBatch.Type type, Slice items, ResumeToken token) {
     if (isFilterUnbound && loop.getTopology().getFeatureLevel() >= TokenFilters.MIN_FEATURE_LEVEL) {
       isFilterUnbound = false;
-      run = TokenFilters.bindFilter(token.withRun(run), request, TokenFilters.MIN_FEATURE_LEVEL).run();
+      run =
+          TokenFilters.bindFilter(token.withRun(run), request, TokenFilters.MIN_FEATURE_LEVEL)
+              .run();
     }
     long pinId = pinnedStart == null ? 0 : SnapshotPin.getId(pinnedStart);
     return service.encodeBatch(type, items, token.withCatchUpPin(pinId).withRun(run));
