@@ -3,6 +3,7 @@ package io.raftgraph.bench.repair;
 import static java.util.Objects.requireNonNull;
 
 import io.raftgraph.bench.cluster.ClusterStatuses;
+import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.protocol.v1.ReplicaStatus;
 import io.raftgraph.protocol.v1.StatusResponse;
 import java.time.Duration;
@@ -26,13 +27,11 @@ final class CatchUpTimeline {
   private final Map<Stage, Duration> times = new EnumMap<>(Stage.class);
   private StatusResponse status = StatusResponse.getDefaultInstance();
 
-  CatchUpTimeline(List<Integer> nodeIds, StatusResponse statusBeforeFailure) {
+  CatchUpTimeline(List<Integer> nodeIds, ClusterMap map) {
     this.nodeIds = nodeIds;
-    // A node that its peers measured as slow just before the failure led less than its share.
+    // Just before the failure, a node may have led more or fewer shards than prefer it.
     this.normalLeadershipCount =
-        Math.max(
-            ClusterStatuses.computeEvenLeadershipCount(statusBeforeFailure, nodeIds),
-            ClusterStatuses.countLeaderships(statusBeforeFailure, nodeIds));
+        map.getShardsList().stream().filter(shard -> nodeIds.contains(shard.getNodes(0))).count();
   }
 
   /**

@@ -6,6 +6,7 @@ import io.raftgraph.bench.load.Schedule;
 import io.raftgraph.bench.payments.BenchmarkSession;
 import io.raftgraph.bench.payments.PaymentRun;
 import io.raftgraph.bench.payments.Period;
+import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.protocol.v1.MaintenanceServiceGrpc;
 import io.raftgraph.protocol.v1.NodeInfo;
 import io.raftgraph.protocol.v1.ReplicaDigest;
@@ -112,6 +113,7 @@ final class RepairTrials {
     // Lets the checkpoints of the load or the previous trial run, so that all trials start alike.
     Thread.sleep(plan.idleTime());
     StatusResponse initialStatus = session.getAdminClient().getStatus();
+    ClusterMap map = session.getAdminClient().getTopology().routing().getClusterMap();
     List<Integer> nodeIds = scenario.selectNodes(session.listNodesOfFailingRack(), initialStatus);
     session.reportProgress(
         "%s, %s: nodes %s miss %,d writes per shard"
@@ -126,7 +128,7 @@ final class RepairTrials {
     PaymentRun run = session.startRun(schedule);
     run.waitUntil(plan.steadyTime());
     session.getControl().launchNodes(nodeIds);
-    CatchUpTimeline timeline = new CatchUpTimeline(nodeIds, initialStatus);
+    CatchUpTimeline timeline = new CatchUpTimeline(nodeIds, map);
     awaitStatus(
         run::sampleStatus,
         status -> timeline.addStatus(status, schedule.getMeasuredTime().minus(plan.steadyTime())));
