@@ -4,7 +4,7 @@ import io.raftgraph.server.loop.ServerLoop;
 
 /**
  * Runs the flush of one connection or stream at the end of a cycle. A socket write costs about 30
- * µs, so a busy node of a large cluster skips some cycles. Confined to the calling loop.
+ * µs, and the client as much, so a busy node skips some cycles. Confined to the calling loop.
  */
 final class PacedFlusher {
 
@@ -27,8 +27,9 @@ final class PacedFlusher {
 
   private void onCycleEnd() {
     long nowNs = System.nanoTime();
-    if (loop.isBusy() && nowNs - lastFlushNs < loop.getPacer().getPacketGapNs() * 3 / 4) {
-      loop.runAfterNextCycle(cycleEndTask);
+    long remainingNs = lastFlushNs + loop.getPacer().getResponseGapNs() - nowNs;
+    if (loop.isBusy() && remainingNs > 0) {
+      loop.runAfterLaterCycle(remainingNs, cycleEndTask);
       return;
     }
     lastFlushNs = nowNs;

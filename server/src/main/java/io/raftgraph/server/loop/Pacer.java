@@ -26,6 +26,8 @@ public final class Pacer {
   /** With a packet gap, shorter cycles would not send sooner. */
   private static final double MIN_INTERVAL_SHARE_WITH_GAP = 0.6;
 
+  private static final double RESPONSE_GAP_SHARE = 0.7;
+
   /** With fewer peers, the cycles limit the packets enough. */
   private static final int MIN_PACKET_GAP_PEER_COUNT = 7;
 
@@ -98,6 +100,14 @@ public final class Pacer {
    */
   public long getPacketGapNs() {
     return packetGapNs;
+  }
+
+  /**
+   * Returns the least time between a busy node's responses on one connection. A client with many
+   * requests would otherwise get a packet in each short cycle, and saturate on reading them.
+   */
+  public long getResponseGapNs() {
+    return packetGapNs > 0 ? packetGapNs * 3 / 4 : (long) (maxIntervalNs * RESPONSE_GAP_SHARE);
   }
 
   /** Sets whether the request rate alone makes the node busy. */

@@ -111,9 +111,16 @@ public final class ServerLoop extends FastThreadLocalThread {
     return spareNs.getAcquire();
   }
 
-  /** Like {@link #runAfterCycle}, one cycle later. Called on this thread. */
-  public void runAfterNextCycle(Runnable task) {
-    afterNextCycleTasks.add(task);
+  /**
+   * Like {@link #runAfterCycle}, for the next paced cycle. An unpaced loop would spin, so it waits
+   * for {@code delayNs} instead. Called on this thread.
+   */
+  public void runAfterLaterCycle(long delayNs, Runnable task) {
+    if (engineLoop != null && pacer.allowsBlockingPoll()) {
+      engineLoop.schedule(delayNs, () -> runAfterCycle(task));
+    } else {
+      afterNextCycleTasks.add(task);
+    }
   }
 
   /** Returns whether the current cycle is paced. */

@@ -53,6 +53,14 @@ class PacerTest {
   }
 
   @Test
+  void responsesKeepAGapAlsoWhileCyclesAreUnpaced() {
+    pacer.setCpuDemand(0.5);
+
+    assertThat(pacer.getCycleIntervalNs()).isZero();
+    assertThat(pacer.getResponseGapNs()).isBetween(300_000L, 600_000L);
+  }
+
+  @Test
   void pollsDivideACycleEvenly() {
     assertThat(Stream.of(100_000L, 450_000L, 1_000_000L).map(Pacer::getPollIntervalNs))
         .containsExactly(100_000L, 225_000L, 200_000L);

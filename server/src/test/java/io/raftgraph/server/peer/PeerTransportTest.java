@@ -85,8 +85,8 @@ class PeerTransportTest {
                 transport.send(loopIndex, target, isBulk, batch, batch.length);
                 loops
                     .get(loopIndex)
-                    .runAfterNextCycle(
-                        () -> isWritten.complete(sockets.getDroppedFrames().sum() == dropCount));
+                    .runAfterLaterCycle(
+                        0, () -> isWritten.complete(sockets.getDroppedFrames().sum() == dropCount));
               });
       return isWritten.join();
     }
