@@ -40,6 +40,12 @@ public final class Pacer {
   /** Each sync writes a whole block, so this bounds the extra bytes on a fast disk. */
   private static final long MIN_SYNC_INTERVAL_NS = TimeUnit.MICROSECONDS.toNanos(200);
 
+  /**
+   * The WAL uses a fast disk for at most half of the time. The interrupts of continuous syncs can
+   * saturate the one CPU that handles them; see journal/write-chain.md.
+   */
+  private static final int SYNC_INTERVAL_FACTOR = 2;
+
   private static final long BUSY_PERIOD_NS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long REPORT_PERIOD_NS = TimeUnit.MILLISECONDS.toNanos(5);
 
@@ -176,8 +182,15 @@ public final class Pacer {
 
   /** Sleeps until a busy node's next WAL sync is due, if the last one began at {@code startNs}. */
   public void sleepAfterSync(long startNs) {
-    long minIntervalNs = packetGapNs == 0 ? MIN_SYNC_INTERVAL_NS : maxIntervalNs;
-    sleepUntil(startNs + Math.min(Math.max(cycleIntervalNs, minIntervalNs), maxIntervalNs));
+    sleepUntil(startNs + getSyncIntervalNs(System.nanoTime() - startNs));
+  }
+
+  /** Returns the time from the start of a sync that took {@code syncNs} to that of the next. */
+  long getSyncIntervalNs(long syncNs) {
+    long minIntervalNs = Math.max(MIN_SYNC_INTERVAL_NS, SYNC_INTERVAL_FACTOR * syncNs);
+    return packetGapNs == 0
+        ? Math.min(Math.max(cycleIntervalNs, minIntervalNs), maxIntervalNs)
+        : maxIntervalNs;
   }
 
   static void sleepUntil(long endNs) {

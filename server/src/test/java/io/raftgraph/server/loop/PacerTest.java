@@ -61,6 +61,14 @@ class PacerTest {
   }
 
   @Test
+  void unpacedNodeLeavesItsDiskIdleBetweenSyncsUpToTheInterval() {
+    pacer.setCpuDemand(0.5);
+
+    assertThat(Stream.of(20_000L, 250_000L, 5_000_000L).map(pacer::getSyncIntervalNs))
+        .containsExactly(200_000L, 500_000L, 600_000L);
+  }
+
+  @Test
   void pollsDivideACycleEvenly() {
     assertThat(Stream.of(100_000L, 450_000L, 1_000_000L).map(Pacer::getPollIntervalNs))
         .containsExactly(100_000L, 225_000L, 200_000L);
