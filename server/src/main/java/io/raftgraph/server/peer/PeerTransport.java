@@ -197,7 +197,7 @@ public final class PeerTransport {
 
   /** Closes {@code channel} unless it returns true. Without TLS, anybody can claim a listed id. */
   private boolean admitSender(Channel channel, int senderNode) {
-    if (isListed(senderNode) || channel.pipeline().get(SslHandler.class) == null) {
+    if (!needsConfirmation(senderNode) || channel.pipeline().get(SslHandler.class) == null) {
       return true;
     }
     UnlistedPeers.Verdict verdict = unlistedPeers.decideAdmission(senderNode);
@@ -214,14 +214,19 @@ public final class PeerTransport {
 
   private synchronized void disconnectUnlistedPeer(int peerId) {
     Peer peer = peers.get(peerId);
-    if (peer != null && !isListed(peerId)) {
+    if (peer != null && needsConfirmation(peerId)) {
       LOG.warn("disconnecting node {}, which is not in the cluster", peerId);
       peer.disconnect();
     }
   }
 
-  private boolean isListed(int peerId) {
-    return clusterMap.getNodesList().stream().anyMatch(node -> node.getId() == peerId);
+  /**
+   * After a recovery, an unlisted peer may be a lost node that was replaced. It needs a connection
+   * to be fenced, or it would serve the abandoned history.
+   */
+  private boolean needsConfirmation(int peerId) {
+    return clusterMap.getRecoveryPlansCount() == 0
+        && clusterMap.getNodesList().stream().noneMatch(node -> node.getId() == peerId);
   }
 
   private boolean hasMatchingCertificate(Channel channel, PeerHello hello) {

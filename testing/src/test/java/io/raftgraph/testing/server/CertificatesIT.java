@@ -171,6 +171,41 @@ class CertificatesIT {
   }
 
   @Test
+  void nodeThatIsNotInTheMapConnectsAfterARecoverySoThatItCanBeFenced() throws IOException {
+    Path secrets = installCertificates("730d").getParent();
+    try (TestCluster cluster =
+            TestCluster.start(
+                directory.resolve("cluster"), options -> configureTls(options, secrets));
+        ServerLoops loops = new ServerLoops(1, new Pacer(Duration.ZERO))) {
+      Map<String, String> settings = ConfigFile.read(cluster.getLauncher().getConfigFile(2));
+      settings.put("node.id", "99");
+      ServerConfig config = ServerConfig.create(settings, directory, false);
+      ClusterMap map = cluster.getClient().getTopology().routing().getClusterMap();
+      cluster.killNodes(2, 3);
+      cluster
+          .runCommand(
+              "admin",
+              "force-leader",
+              "--accept-data-loss",
+              "--ca-certificate=" + secrets.resolve("ca.pem"))
+          .requireSuccess();
+      new PeerTransport(
+              loops, new PeerSockets(config, TlsContexts.load(config)), map, new IdleListener())
+          .start();
+
+      Path logFile = cluster.getLauncher().getLogFile(1);
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .untilAsserted(
+              () ->
+                  assertThat(logFile)
+                      .content()
+                      .containsPattern("connected to node 99|refused the peer.*node 99"));
+      assertThat(logFile).content().contains("connected to node 99");
+    }
+  }
+
+  @Test
   void connectionEndsOnceTheMapGivesItsNodeIdAnotherHost() throws IOException {
     try (TestCluster cluster = startCluster(installCertificates("730d").getParent());
         ServerLoops loops = new ServerLoops(1, new Pacer(Duration.ZERO))) {
