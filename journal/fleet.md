@@ -312,3 +312,55 @@ The smallest cluster that answers this is that of the fourth series. It runs onc
 | Six index nodes of 4 cores, with `--schema index` | An estimated 10.9 GB of index and the heap leave no slack in 16 GiB. Each card's payments would come from a shard, and still pass the index node's link |
 
 Requests failed in that run, and their causes were fixed while it went on unchanged. So one question remains, for five minutes on the same cluster and data: do they still fail with those fixes?
+
+### The whole outage: 0.35% of the requests failed
+
+`4fe69d1b`, with `--schema index-newest`, TLS, 300 consumers, default heaps, `index.memory.size: 24GiB` and `log.retention.size: 640MiB`. The generators also logged their failures every 5 s, and had the compiler's trap limits of
+the servers. [The table of times](time-breakdown.md#through-the-whole-outage) is of this run. Latencies are those of the median second, in ms. The model had gaps of 2 ms and two commits, and ran in five windows of 10 s, three minutes before the run.
+
+| Seconds | State | Timely checks | Check p50 / p99 | Write p50 / p99 | Stolen: replica; index nodes |
+|---|---|--:|---|---|---|
+| 0-90 | All racks up | 81% | 36 / 81 | 51 / 132 | 10%; 6% |
+| 90-1,290 | A rack down | 43% | 53 / 214 | 53 / 188 | 7%; 4% |
+| 1,290-1,460 | The rack returns | 55% | 48 / 212 | 50 / 203 | 5%; 1% |
+| 1,460-1,530 | All racks up | 77% | 39 / 90 | 48 / 372 | 7%; 2% |
+| | The model, all racks up | 99.7-100% | 12-13 / 25-38 | 16-18 / 35-46 | |
+| | The model, a rack down | 97.0-99.4% | 13-15 / 47-67 | 17-19 / 46-60 | |
+
+Over the whole run, 48% of the checks were timely; check p99 was 6.1 to 7.2 s, and write p99 1.2 s. A payment cost 792 µs. No node died, **all 311M answers were right, and no promise was violated.**
+Of 390M requests, counting a check as four reads, 1,363,263 failed. 46,996 of them were writes with an unknown outcome. None failed before the kill, or in the last 890 s, which include the rack's return.
+
+| When | Failed reads | Failed writes | Cause |
+|---|--:|--:|---|
+| The 45 s after the kill | 544,667 | 125,451 | [The index's excess flooded the slowest survivor](bugs/index-excess-floods-a-survivor.md) |
+| 240-275 s | 534,340 | 86,783 | The same, after other guests took a tenth of the faster index node |
+| Otherwise, until 635 s | 92 | 71,930 | Mostly [the least admission window on a slow machine](bugs/least-window-refuses-writes.md) |
+
+Of these, 87% were `OVERLOADED`, and 11% had no answer in time. 3,146 reads got `NO_QUORUM`, presumably from the flooded node's shards, and about 8,400 met the limits on the memory, page waits and size of reads.
+Other guests took 13 to 46% of that node, in periods of two minutes.
+
+### With the fixes: 13 reads failed
+
+The same build with only `20ab4b9a` added, restarted on that data. The rack was down from 45 to 315 s of 330. From 190 to 260 s, three busy processes ran on the formerly slowest survivor, because the hosts had become calmer.
+
+| State | Timely checks | Check p50 / p99 | Write p50 / p99 | Stolen: replica; index nodes |
+|---|--:|---|---|---|
+| All racks up | 85% | 33 / 84 | 38 / 97 | 4%; 2% |
+| A rack down | 65% | 41 / 109 | 44 / 128 | 3%; 1% |
+| The model three minutes later: all racks up; a rack down | | 10-12 / 22-100; 10-13 / 23-69 | 14-16 / 30-105; 14-16 / 29-78 | |
+
+**13 of 90M requests failed**, all of them reads that were refused until their timeout. All 72M answers were right, and no promise was violated. Check p99 was 0.7 to 0.8 s over the whole run, and write p99 0.3 s.
+The 13 came from one overload of both index nodes, about 30 s after the kill, which ended by itself within 12 s. Its trigger was not found. The kill and the busy processes failed nothing.
+
+**That is no fair comparison:** other guests took less than half as much, and the first build also failed nothing for its last 890 s. The four changes were not measured one by one, and the fixed build has not run for 20 minutes.
+
+### What stands in the way
+
+**Both targets are missed:** requests fail, and the median second's p99 is at least twice the model's in the long run.
+
+- **Two index nodes have no spare CPU at this rate.** With a rack down their loops ran for 61% of the time and waited 19% for a core; the tunnel and the kernel took 16%. One answered twice as many reads as the other, which had the same number of cores.
+  Their links are no longer the limit: they sent 54 and 111 MB/s. On the faster one, reads took 54% of the process's CPU and the feed 15%.
+- **The shards cannot take more than a few percent of the checks.** 600 reads a second per node doubled its messages, and the slowest survivor sets the limit for all.
+- **A saturated loop's admission window oscillates** between 32 and 2,048 within a second, while the machine is a tenth idle. A read's cost comes a quorum round after its start, and the window changes every 25 ms. This was not changed.
+- **Rounds are slow without any overload.** A quorum round takes 23 ms with all racks up, and a write's stages 18, 10 and 18 ms. The model's whole check takes 12, and it has no claim. Replica nodes' loops wait as long for a core as they run, and the tunnel and kernel take 27%.
+- Replica nodes waited for snapshot pages about 800 times a second each, with hardly any major fault. That was not traced.

@@ -120,3 +120,20 @@ Other guests spoiled the first two rounds. Each round's wait for the host's CPUs
 
 The new build has two states at this rate. In one, nearly every check is timely, even through the rack's return. In the other, most requests are refused until they time out, and that lasts for seconds or to the end of the run.
 Shedding with the clients' retries is the likely cause, but that was not isolated. It is the first thing to fix.
+
+## Through the whole outage
+
+`4fe69d1b` at 50,000 payments/s on 600M edges, with 24 replica nodes of 4 cores and three index nodes of 8, and a rack down for 20 minutes. [The run's page](fleet.md#the-whole-outage-035-of-the-requests-failed) has its failures and the model.
+A script read the kernel's and the node's counters every 4 s. Here **sending** is only the loops' writes to sockets, with TLS; **disk** is the WAL, I/O and page threads and I/O wait; and **other** includes the tunnel.
+
+| Phase | Took | Limit, and how it was counted | Half; 90%; last | Computing | Sending | Disk | Stolen | Idle | Other | Why the last were last |
+|---|---|---|---|--:|--:|--:|--:|--:|--:|---|
+| Load, with the index following: replica nodes | 860 s | 190 s, as above | Loaders: 845; 860; 860 s | 41% | 3% | 4% | 7% | 28% | 17% | Waiting for others: a write waits 43 ms for its commit, and 704 ms for its in halves |
+| All racks: replica nodes | 792 µs per payment on all nodes, over the whole run | 173 µs. The model's write is 17 / 37 ms | Write p50 / p99 51 / 132 ms | 27% | 4% | 7% | 10% | 25% | 27% | Slower machines. The typical claim, commit and in half take 18, 10 and 18 ms; the slowest 1% also waits 143 ms for admission |
+| The same: index nodes | 81% of the checks timely | The model: check 12 / 26 ms | Check 36 / 81 ms | 53% | 5% | 0% | 6% | 20% | 16% | Waiting for others: the quorum round takes 23 ms, and 53 in the slowest 1% |
+| A rack down: replica nodes | | The model: write 18 / 46-60 ms | Write 53 / 188 ms | 31% | 4% | 5% | 7% | 28% | 26% | A slower machine, which lost 27% to other guests and is in eight shards' only majority. The slowest 1% waits 561 ms for admission, and 697 ms in its stages |
+| The same: index nodes | 43% timely | The model: check 14 / 47-67 ms | Check 53 / 214 ms | 59% | 6% | 0% | 4% | 14% | 16% | More work: the quorum round takes 35 ms, and the slowest 1% waits 702 ms for admission. There were 11 repeated executions per 100 answers |
+| The rack returns: replica nodes | 77 s until current; 149 s until each leads two shards | 20 s: 3 s, and 1.9 GB at the best rate seen, 115 MB/s | Current: 57; 77; 77 s. Leading: 61; 149; 149 s | 48% | 3% | 3% | 6% | 12% | 27% | Slower machines: the last two received their first data 10 s after the fastest. The last to lead also led no shard at times before the outage |
+| Its index node | 168 s | 52 s: 3 s, and 5.7 GB of log at that rate | One node | 78% | 0% | 0% | 3% | 12% | 7% | Its CPU: all 64 checkpoints were usable, and were loaded after 85 s; the log took the rest |
+
+Index nodes are now busy, so they must get less to do; replica nodes still mostly wait for each other and for their own cores. [The run's page](fleet.md#what-stands-in-the-way) has the measurements.
