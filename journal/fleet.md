@@ -336,7 +336,7 @@ Of 390M requests, counting a check as four reads, 1,363,263 failed. 46,996 of th
 | 240-275 s | 534,340 | 86,783 | The same, after other guests took a tenth of the faster index node |
 | Otherwise, until 635 s | 92 | 71,930 | Mostly [the least admission window on a slow machine](bugs/least-window-refuses-writes.md) |
 
-Of these, 87% were `OVERLOADED`, and 11% had no answer in time. 3,146 reads got `NO_QUORUM`, presumably from the flooded node's shards, and about 8,400 met the limits on the memory, page waits and size of reads.
+Of these, 88% were `OVERLOADED`, and 11% had no answer in time. 3,146 reads got `NO_QUORUM`, presumably from the flooded node's shards, and about 8,400 met the limits on the memory, page waits and size of reads.
 Other guests took 13 to 46% of that node, in periods of two minutes.
 
 ### With the fixes: 13 reads failed
