@@ -116,3 +116,20 @@ A replica keeps 1,024 to 16,384 notes, and refuses a merge whose reads precede t
 
 Any parallel edge takes the empty key, so loads of keyless edges would flush that table. An edge therefore counts as late only from its third key on, and takes the empty key
 only while the second is free too. That check is a field of the put, so it does not halve the number of merges in a transaction.
+
+A replica may note a creation with the index of a later entry that it applied together with it. A merge that has read a follower between the two gets a needless
+conflict. The simulator showed that for consecutive late merges of one pattern (note 58, read 57). It is transient, and was left.
+
+## The first keys
+
+The notes cover every merge that passes over a key. So a late merge must itself check only the elements that a merge creates which finds all first keys free.
+A tester (model) found two cases without that check: the transaction had created and deleted such an element, or the vertex has no properties and so no put.
+
+| Option for the second case | Verdict |
+|---|---|
+| Check the vertices that the search has passed over | They are in another shard than the edge, so the check is not atomic with its put |
+| Check the edges of all those vertices | A read per occupant, and per pair of occupants if both ends are new |
+| **Check the edge between the vertices with the first keys** | At most one more read and check per edge of the pattern |
+
+The tester's random interleavings ran for 35 s on one node with four shards, once per version. Without these checks, 2 of 952 cases had a duplicate; with them, none of 1,610.
+Commits with `allow_partial` that reported a partial effect were 4 and 12. Whether the new checks cause some of those was not examined.

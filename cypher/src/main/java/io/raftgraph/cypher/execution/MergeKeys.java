@@ -55,11 +55,17 @@ final class MergeKeys {
   private final Map<Integer, String> freeKeysBySlot = new HashMap<>();
   private final Map<Integer, VertexId> newVerticesBySlot = new HashMap<>();
   private final Map<Integer, VertexId> matchingVerticesBySlot = new HashMap<>();
+
+  /** The vertices that a merge creates if it finds no key taken. */
+  private final Map<Integer, VertexId> firstVerticesBySlot = new HashMap<>();
+
+  private final Set<VertexId> matchingVertices = new HashSet<>();
   private final Set<Object> chosenIds = new HashSet<>();
   private final Set<EdgeId> matchingEdges = new HashSet<>();
   private final MergeGuard guard = new MergeGuard();
   private final List<EdgeId> patternEdges = new ArrayList<>();
   private final long lockName;
+  private final boolean hasOneEdge;
 
   /** The sum of the hashes of the key sequences that were searched, or 0. */
   private long sequenceHash;
@@ -69,11 +75,15 @@ final class MergeKeys {
   private boolean needsSecondMatch;
   private boolean needsLock;
   private boolean hasNewEdge;
+  private boolean checksFirstEdges;
   private int unmatchedCount;
 
   MergeKeys(List<Element> elements, Object[] slots, Execution execution) {
     this.slots = slots;
     reader = execution.getReader();
+    hasOneEdge =
+        elements.stream().filter(element -> element.create() instanceof Update.CreateEdge).count()
+            == 1;
     List<Map<String, Object>> properties = new ArrayList<>();
     for (Element element : elements) {
       Object value = element.properties().evaluateOrNull(slots, execution);
@@ -182,6 +192,7 @@ final class MergeKeys {
           guard.addRead(id, stored, expected);
           if (exists && hasProperties(id, expected)) {
             matchingVerticesBySlot.put(create.slot(), id);
+            matchingVertices.add(id);
           }
           needsSecondMatch |= exists;
           return exists;
@@ -192,6 +203,7 @@ final class MergeKeys {
       key = givenKey;
       isFree = !isTaken.test(key);
       hasTakenKey |= !isFree;
+      firstVerticesBySlot.put(create.slot(), reader.toCurrent(new VertexId(create.label(), key)));
     } else {
       // An edge creates a vertex without properties unconditionally, so two different paths with
       // the same key would share that vertex instead of conflicting.
@@ -204,6 +216,12 @@ final class MergeKeys {
       needsSecondMatch = true;
       sequenceHash += keys.hashSequence();
       isLate |= !takenKeys.isEmpty();
+      VertexId first = reader.toCurrent(new VertexId(create.label(), getKey.apply(0)));
+      firstVerticesBySlot.put(create.slot(), first);
+      if (reader.isDeleted(first)) {
+        guard.addRead(first, null, expected);
+      }
+      checksFirstEdges |= expected.isEmpty() && !takenKeys.isEmpty();
       if (elements.size() > 1) {
         needsLock = true;
         takenKeys.add(key);
@@ -279,8 +297,33 @@ final class MergeKeys {
         var _ = searchEdgeKey(reverse, expected, matchingVerticesBySlot, matches);
       }
     }
+    if (checksFirstEdges) {
+      addFirstEdge(create, expected, matches);
+    }
     // No edge occurs twice in a match.
     unmatchedCount += matches.stream().anyMatch(matchingEdges::add) ? 0 : 1;
+  }
+
+  /**
+   * Guards the edge that a merge creates if it finds the first keys free. That merge is not late,
+   * and a vertex without properties may have no put that could check those keys.
+   */
+  private void addFirstEdge(
+      Update.CreateEdge create, Map<String, Object> expected, List<EdgeId> matches) {
+    String key = expected.get(DataMapping.KEY) instanceof String givenKey ? givenKey : "";
+    EdgeId id = findEdgeId(create, firstVerticesBySlot, key);
+    if (id == null) {
+      return;
+    }
+    Edge edge = hasNewEndpoint(id) ? null : reader.findEdges(List.of(id)).get(id);
+    guard.addRead(id, edge, expected);
+    // With several edges, the other matches may belong to a different path.
+    if (hasOneEdge
+        && edge != null
+        && matchingVertices.containsAll(firstVerticesBySlot.values())
+        && hasProperties(edge, expected)) {
+      matches.add(id);
+    }
   }
 
   /**

@@ -140,10 +140,12 @@ public final class MergeGuard {
   }
 
   /**
-   * An element in {@code buffer} has a condition of its own. {@code hasPhases} is whether several
-   * shards decide the commit.
+   * An element in {@code buffer} has a condition of its own, unless it is discarded: then it must
+   * still be absent. {@code hasPhases} is whether several shards decide the commit.
    */
   void addConditions(WriteBuffer buffer, Graph graph, boolean hasPhases, Set<Mutation> conditions) {
+    readVertices.replaceAll((id, state) -> buffer.isDiscarded(id) ? ABSENT : state);
+    readEdges.replaceAll((id, state) -> buffer.isDiscarded(id) ? ABSENT : state);
     for (VertexId created : newVertices) {
       WriteBuffer.VertexChange change = buffer.vertices.get(created);
       if (change == null || change.properties == null || change.merged) {
@@ -151,7 +153,7 @@ public final class MergeGuard {
       }
       readVertices.forEach(
           (id, state) -> {
-            if (!buffer.vertices.containsKey(id) && graph.getShard(id) == graph.getShard(created)) {
+            if (needsCheck(buffer, id) && graph.getShard(id) == graph.getShard(created)) {
               conditions.add(new Mutation.CheckVertex(toStored(id), state));
             }
           });
@@ -173,17 +175,25 @@ public final class MergeGuard {
     }
   }
 
+  private static boolean needsCheck(WriteBuffer buffer, VertexId id) {
+    return !buffer.vertices.containsKey(id) || buffer.isDiscarded(id);
+  }
+
+  private static boolean needsCheck(WriteBuffer buffer, EdgeId id) {
+    return (!buffer.edges.containsKey(id) && !buffer.isDeleted(id)) || buffer.isDiscarded(id);
+  }
+
   private void addSearch(Search fields, WriteBuffer buffer, Set<Mutation> conditions) {
     List<Object> elements = new ArrayList<>();
     newVertices.forEach(id -> elements.add(toStored(id)));
     newEdges.forEach(id -> elements.add(toStored(id)));
     readEdges.keySet().stream()
-        .filter(id -> lockName != null && !buffer.edges.containsKey(id))
+        .filter(id -> lockName != null && needsCheck(buffer, id))
         .forEach(id -> elements.add(toStored(id)));
     Map<EdgeId, String> keys = new HashMap<>();
     nextKeys.forEach(
         (id, key) -> {
-          if (!buffer.edges.containsKey(new EdgeId(id.source(), id.label(), id.target(), key))) {
+          if (needsCheck(buffer, new EdgeId(id.source(), id.label(), id.target(), key))) {
             keys.put(toStored(id), key);
           }
         });
@@ -207,7 +217,7 @@ public final class MergeGuard {
     List<Mutation.CheckEdge> checks = new ArrayList<>();
     readEdges.forEach(
         (id, state) -> {
-          if (!buffer.edges.containsKey(id) && !buffer.isDeleted(id)) {
+          if (needsCheck(buffer, id)) {
             checks.add(new Mutation.CheckEdge(toStored(id), state));
           }
         });
@@ -254,7 +264,7 @@ public final class MergeGuard {
     Map<VertexId, Mutation.ExpectedState> states = new LinkedHashMap<>(readVertices);
     successors.values().forEach(next -> next.forEach(id -> states.putIfAbsent(id, ABSENT)));
     return states.entrySet().stream()
-        .filter(entry -> !buffer.vertices.containsKey(entry.getKey()))
+        .filter(entry -> needsCheck(buffer, entry.getKey()))
         .map(entry -> new Mutation.CheckVertex(toStored(entry.getKey()), entry.getValue()))
         .toList();
   }

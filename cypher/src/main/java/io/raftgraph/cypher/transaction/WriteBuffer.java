@@ -159,6 +159,21 @@ final class WriteBuffer {
         || isDetached(id.target());
   }
 
+  /**
+   * Returns whether the vertex was created and deleted, so that the commit has no mutation of it.
+   */
+  boolean isDiscarded(VertexId id) {
+    return isNew(id) && isDeleted(id);
+  }
+
+  /** Like {@link #isDiscarded(VertexId)}. An unwritten edge is discarded with an endpoint. */
+  boolean isDiscarded(EdgeId id) {
+    EdgeChange change = edges.get(id);
+    return change == null
+        ? isDiscarded(id.source()) || isDiscarded(id.target())
+        : change.storedVersion == 0 && isDeleted(id);
+  }
+
   /** Returns whether this transaction has created the vertex, which so had no stored edges. */
   boolean isNew(VertexId id) {
     VertexChange change = vertices.isEmpty() ? null : vertices.get(id);

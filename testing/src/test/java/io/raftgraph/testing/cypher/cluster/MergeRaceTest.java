@@ -83,6 +83,80 @@ class MergeRaceTest {
     assertThat(store.getAllEdges()).hasSize(1);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "(v:m {x: 1}) | (v:m {x: 1})",
+        "(a)-[:e]->(v:m {x: 1}) | (a)-[:e]->(v:m {x: 1})",
+        "(a)-[:e]->(v:m) | (a)-[:e]->(v:m)",
+        "(v:m)-[:e]->(a) | (v:m)-[:e]->(a)",
+        "(a)-[v:e {x: 1}]->(:m) | (a)-[v:e {x: 1}]->(:m)",
+        "(a)-[v:e {x: 1}]->(b) | (a)-[v:e {x: 1}]->(b)",
+        "(a)-[v:e {x: 1}]-(b) | (b)-[v:e {x: 1}]-(a)"
+      })
+  void mergeAfterTheDeletionOfItsOwnElementConflicts(String pattern, String otherPattern) {
+    for (int deletedCount = 1; deletedCount <= 3; deletedCount++) {
+      Transaction first = database.begin(true);
+      for (int count = 0; count < deletedCount; count++) {
+        database.query(first, PAIR + "MERGE " + pattern + " DETACH DELETE v");
+      }
+      database.query(first, PAIR + "MERGE " + pattern);
+      database.run(PAIR + "MERGE " + otherPattern);
+
+      assertCommitConflicts(first, pattern);
+      database.run(PAIR + "MATCH " + pattern + " DETACH DELETE v");
+
+      Transaction uncontended = database.begin(true);
+      database.query(uncontended, PAIR + "MERGE " + pattern + " DETACH DELETE v");
+      database.query(uncontended, PAIR + "MERGE " + pattern);
+      uncontended.commit(TestDatabase.createBudget());
+      awaitFollowers();
+      assertOneMatch(pattern);
+      database.run(PAIR + "MATCH " + pattern + " DETACH DELETE v");
+      database.run("MATCH (m:m) DETACH DELETE m");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void mergeOfAnEdgeConflictsAfterItsOwnEdgesWereChangedAndDeleted(int deletedCount) {
+    String pattern = "(a)-[v:e {x: 1}]->(b)";
+    Transaction first = database.begin(true);
+    for (int count = 0; count < deletedCount; count++) {
+      database.query(first, PAIR + "MERGE " + pattern + " SET v.x = 2");
+    }
+    database.query(first, PAIR + "MERGE " + pattern);
+    database.query(first, PAIR + "MATCH (a)-[v:e {x: 2}]->(b) DELETE v");
+    database.run(PAIR + "MERGE " + pattern);
+
+    assertCommitConflicts(first, pattern);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(a)-[e:e {x: 1}]->(v:m)",
+        "(a)<-[e:e {x: 1}]-(v:m)",
+        "(a)-[e:e {x: 1}]-(v:m)",
+        "(a)-[e:e {x: 1}]->(v:m {y: 1})"
+      })
+  void mergeOfAPathConflictsAfterItsFirstKeyWasFreedAndTaken(String pattern) {
+    for (int changedCount = 1; changedCount <= 4; changedCount++) {
+      for (int count = 0; count < changedCount; count++) {
+        database.run(PAIR + "MERGE " + pattern + " SET e.x = 2, e.number = " + count);
+        awaitFollowers();
+      }
+      Transaction first = database.begin(true);
+      database.query(first, PAIR + "MERGE " + pattern);
+      database.run("MATCH (v:m)-[:e {number: 0}]-() DETACH DELETE v");
+      database.run(PAIR + "MERGE " + pattern);
+
+      assertCommitConflicts(first, pattern);
+      database.run("MATCH (m:m) DETACH DELETE m");
+    }
+  }
+
   @Test
   void newLeaderAcceptsAMergeThatHasNoRival() {
     for (int count = 0; count < 2; count++) {
@@ -157,6 +231,24 @@ class MergeRaceTest {
           .isEqualTo(ErrorKind.WRITE_CONFLICT);
       assertThat(upgraded.getAllVertices()).hasSize(1);
     }
+  }
+
+  private void assertCommitConflicts(Transaction transaction, String pattern) {
+    assertThat(
+            TestDatabase.catchError(() -> transaction.commit(TestDatabase.createBudget()))
+                .getKind())
+        .isEqualTo(ErrorKind.WRITE_CONFLICT);
+    assertOneMatch(pattern);
+  }
+
+  /** A merge that reads a follower just after a late merge of its pattern may get a conflict. */
+  private void awaitFollowers() {
+    store.cluster.runFor(Duration.ofMillis(200));
+  }
+
+  private void assertOneMatch(String pattern) {
+    assertThat(database.queryText(PAIR + "MATCH " + pattern + " RETURN count(*)"))
+        .isEqualTo("[[1]]");
   }
 
   private void runUnlessConflict(String text) {
