@@ -55,6 +55,29 @@ Cells are write p50 / p99 in ms, and the share of the replica nodes' loops on a 
 **The cost is CPU time that was idle**: a third more at 25,000/s, and a sixth more at 50,000/s. A node at half of its capacity now looks nearly as busy as one at its rated load.
 Clusters with 7 or more peers keep their cycles and gaps. [Their packets and wake-ups cost more](fleet.md), and this was not measured there.
 
+## What unpaced nodes cost others
+
+All of the above was tuned on `production`. A comparison on [another workload](box-at-full-load.md#short-runs-on-an-amd-guest), the standard variant with replicas on all six nodes, then doubled write p99. These are single runs of 16 s of that at 70,000/s.
+
+| Variant | Write p50 / p99, ms | The generator's send delay, p99 |
+|---|---|--:|
+| The nodes of `7bafe012` | 9.0 / 25 | 2.0 |
+| New nodes with the old pacing | 7.8 / 18 | 2.5 |
+| Paced by demand, two runs | 6.7 / 98; 8.1 / 225 | 66; 105 |
+| That, and a client's responses 0.7 ms apart, two runs | 5.5 / 55; 7.0 / 131 | 22; 89 |
+| **That, and syncs twice their duration apart** | **6.3 / 15** | **2.2** |
+
+The first guess was that the generator's few connections got too many packets. The gap between responses came from it, and its gain is within the noise; it stays because it bounds a client's packets as before.
+The cause was the disk: 13,000 syncs a second took 55 to 65% of the one CPU that handles its interrupts, and a thread of the generator was bound to that CPU. With syncs 0.8 ms apart it was 22 to 32%.
+
+| Sync interval over a sync's duration | `production` write p50 at 25,000/s; with a rack down | At 50,000/s; with a rack down |
+|--:|---|---|
+| 1 | 2.6; 3.1 | 4.2; 5.3 |
+| 1.5 | 2.9; 3.6 | 4.4; 5.9 |
+| **2** | **3.2; 4.0** | **4.8; 6.2** |
+
+So the rule costs 0.6 to 0.9 ms. A factor of 1.5 was not run on six replica nodes. The comparison on the AMD guest was not repeated with this rule.
+
 ## Fewer legs: not built
 
 The stages bound what a protocol change can gain, because none makes a round shorter than the out half's, which already has only two legs and one sync.
