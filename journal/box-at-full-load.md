@@ -53,7 +53,38 @@ The loops mostly computed, but a request mostly waited for them. So the work wen
 | A rack down | 6.2; 12.9 | 4.6; 10.9 | 1.9; 1.6; 2.0 | 3.4; 2.6; 3.6 | 56; 12; 7; 24 | 48; 5; 5; 42 | The second of the kill, and one other |
 | After its return | 7.2; 17.9 | 5.0; 11.5 | 2.2; 1.6; 2.1 | 4.0; 2.8; 4.0 | 55; 12; 10; 24 | 44; 4; 4; 47 | The catch-up, with under 1,000 late writes in any second. Full service took 28 s |
 
-RUNS
+### The rating
+
+**50,000 payments/s is rated on the Intel guest.** These are all full runs of `4687f963`, in order. Other guests took 0.01% of the CPU, no request failed, and each run's 63M answers were right. The old code was not run at this rate on that guest.
+
+| Seed | Timely checks | Write p50; p99 | Check p50; p99 | Delivery p99 | Server; generator CPU, µs | Current; full service, s |
+|--:|--:|---|---|--:|---|---|
+| 2002475041 | 99.996% | 6.5; 15.5 | 4.8; 11.1 | 68 | 285; 97 | 22.5; 27.8 |
+| 1722213539 | 99.994% | 7.4; 18.8 | 5.2; 13.0 | 86 | 292; 103 | 23.8; 29.1 |
+| 1184959977 | 99.949% | 6.6; 16.5 | 5.0; 12.7 | 75 | 288; 101 | 22.1; 28.5 |
+
+In the third run, one second with a rack down had about 7,000 of the 15,000 late checks that a run may have. The generator's own CPU time also fell, and part of that is [no gain of the product](client-and-index-cost.md).
+
+### Full runs on an AMD guest
+
+**40,000 payments/s is not rated there.** `c23c866e` and `0c78abd4` ran alternately, and all six runs failed write p99. `0c78abd4` lacks the later [limits on syncs and responses](write-chain.md#what-unpaced-nodes-cost-others).
+
+| Build | Steal; `vcpu_wait_s` | Timely checks | Write p50; p99 | Write p99: all up; down; after | Late writes | Server CPU, µs | Full service, s |
+|---|---|--:|---|---|--:|--:|--:|
+| `c23c866e` | 0.14%; 38 | 99.902% | 14.5; 46.8 | 24; 33; 58 | 1,052,645 | 407 | 50 |
+| `0c78abd4` | 0.04%; 15 | 99.694% | 9.6; 61.4 | 868; 21; 57 | 442,806 | 382 | 31 |
+| `c23c866e` | 0.05%; 7 | 99.988% | 13.0; 48.6 | 42; 26; 62 | 876,008 | 384 | 38 |
+| `0c78abd4` | 0.09%; 11 | 99.974% | 10.0; 40.7 | 32; 20; 57 | 470,859 | 384 | 35 |
+| `c23c866e` | 0.03%; 4 | 99.981% | 12.3; 48.4 | 33; 20; 58 | 1,015,267 | 379 | 38 |
+| `0c78abd4`, does not count | 15.4%; 1,563 | 83.5% | 42; 5,603 | 165; 490; 10,027 | 10,015,760 | 387 | 61 |
+
+The last run also had 97,374 failed requests. The median is a quarter lower and half as many writes are late, but p99 has not improved. The new build's second run divides as follows.
+
+| Phase | Write p50; p99 | Check p50; p99 | Stages, typical | Slowest 1% | Replica nodes, % | Index nodes, % |
+|---|---|---|---|---|---|---|
+| All racks up | 9.2; 32.3 | 5.8; 18.8 | 2.9; 1.9; 2.8 | 14; 10; 12 | 56; 15; 10; 19 | 47; 5; 2; 46 |
+| A rack down | 9.8; 19.7 | 6.7; 17.0 | 3.2; 2.3; 3.2 | 7.3; 4.4; 7.2 | 58; 14; 9; 19 | 59; 7; 4; 30 |
+| After its return | 10.9; 57.3 | 6.6; 22.5 | 3.6; 2.5; 3.5 | 33; 25; 30 | 56; 14; 10; 20 | 48; 5; 4; 42 |
 
 ### Short runs on an AMD guest
 
@@ -77,4 +108,6 @@ The last three rows are `bench operations --cores 2 --scale 0.002 --concurrency 
 - **A write's median at 25,000/s** is 3.2 to 4.0 ms on the Intel guest at a tenth of the data, and about 6 ms on the AMD guest, whose replica nodes already use 70% of their CPUs there. The target is 3.6.
 - **Higher rates are limited by latency, not by throughput.** With a rack down and a tenth of the data, the Intel guest carried 82,500/s with a write p50 of 18 ms and a p99 of 32 ms, on 78% of the replica nodes' loops.
   A write then waits about 5 ms for each round. Its CPU time there is [spread over a dozen parts](replica-cpu.md), each two to five times above its floor.
+- **On the AMD guest, writes are late while checks are not**, for seconds at a time, mostly 30 to 50 s and 80 to 105 s after the rack's restart. All three stages then take 20 to 30 ms, on both builds. That suggests syncs that wait behind checkpoints on a slower disk,
+  which the Intel guest does not show. It was not traced, and neither was a stall in seconds 32 to 36 of one run.
 - **Stalls of the shared disk**, of up to 134 ms, can use [over half of a run's late checks](tail-latency.md). Their cause is not known.
